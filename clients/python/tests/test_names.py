@@ -1,6 +1,7 @@
 """Several nodes behind one name or one list. The test plays the name service."""
 
 import asyncio
+import math
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -80,10 +81,15 @@ def test_calls_that_are_made_at_once_note_when_their_replies_came(blocking: bool
 
 
 @pytest.mark.parametrize("blocking", [True, False])
-def test_a_name_that_lists_two_clusters_is_refused_unless_one_of_them_is_named(blocking: bool) -> None:
+@pytest.mark.parametrize("stall", [0, 1.5])
+def test_a_name_that_lists_two_clusters_is_refused_unless_one_of_them_is_named(
+    blocking: bool, stall: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A stall must not pass for a dead host. How long one is awaited is tested on a played clock, in test_histories.py.
+    monkeypatch.setattr("kestrel_client._discovery._SILENCE_SECONDS", math.inf)
     other = leader()
     first, port = serve("127.0.0.1:0", leader(), SOLD)
-    second, _ = serve(f"127.0.0.2:{port}", other, pb.AppendResult(committed=pb.Committed(first=9, last=9)))
+    second, _ = serve(f"127.0.0.2:{port}", other, pb.AppendResult(committed=pb.Committed(first=9, last=9)), stall)
     meant = f"{other.history}@localhost:{port}"
     try:
         with pytest.raises(k.Invalid, match=rf"different clusters: .*{meant} \(at 127.0.0.2\)"):

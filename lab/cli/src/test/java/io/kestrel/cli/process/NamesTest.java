@@ -64,13 +64,15 @@ class NamesTest extends RealProcessTest {
                 .customise(spec -> servingAt("127.0.0.2:" + port, spec))));
         hosts("1 voters", "2 voters");
 
-        String name = "voters:" + port;
-        String second = other.leader().awaitReady().history() + "@" + name;
+        String otherId = other.leader().awaitReady().history() + "@";
+        String second = otherId + "voters:" + port;
 
-        assertThatThrownBy(() -> appendThrough(name))
-                .hasMessageContainingAll("different clusters", second + " (at 127.0.0.2)");
-        assertThatThrownBy(() -> runThrough(name, "status"))
-                .hasMessageContainingAll("different clusters", second + " (at 127.0.0.2)");
+        for (String command : List.of("append SeatSold", "status")) {
+            // A host that answers a second after the other is rightly taken for a dead one.
+            String name = "voters:" + closedAfterwards(new AnswersTogether(port, "127.0.0.1", "127.0.0.2")).port;
+            assertThatThrownBy(() -> runThrough(name, command.split(" ", -1)))
+                    .hasMessageContainingAll("different clusters", otherId + name + " (at 127.0.0.2)");
+        }
 
         runThrough(second, "status");
         appendThrough(second);
