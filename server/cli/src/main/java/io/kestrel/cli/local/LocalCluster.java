@@ -282,7 +282,7 @@ public final class LocalCluster implements AutoCloseable {
         killAll();
         if (hasRun && !resumed) nodes.forEach(LocalNode::loseSeal);
         // A folder that was only filled, as by a restore, is about to be started on those ports.
-        if (hasRun) claimedPorts.forEach(FreePorts::release);
+        if (hasRun) claimedPorts.forEach(port -> FreePorts.releaseOnceGone(port, options.dir()));
         claimedPorts.clear();
     }
 
