@@ -27,7 +27,8 @@ Keeping the whole lineage in the seal, and entering at once, was weighed and dro
 base, and the witness would no longer be in the survey of those that it must stop.
 
 The first version also let a restore with `--parent-dead` into another folder condemn the original, as Axon's
-`EngineTest` showed. Across a restore, a seal speaks only for its own path.
+`EngineTest` showed. An independent check found the same with a vouch on copies. So across histories a seal speaks only
+for its own path, and a snapshot from before a vouch that is mounted at another path is not caught.
 
 ## Test
 

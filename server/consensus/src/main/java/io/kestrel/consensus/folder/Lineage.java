@@ -138,11 +138,6 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
                 .toList();
     }
 
-    /** How many there have been since the last restore. */
-    public long forksThatKeptTheLog() {
-        return forks.stream().takeWhile(Fork::keepsTheLog).count();
-    }
-
     private List<Fork> wholeForks() {
         List<Fork> whole = new ArrayList<>();
         for (Fork own : forks) whole.add(whole.isEmpty() ? own : own.then(whole.getLast()));

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param outweighsMark its folder was marked as having lost data, and its floor stands in for all that was lost
  * @param compared the log was found not to be behind its archive, so the next process need not wait for that
  * @param ancestors the histories that its own has replaced; null if an earlier release wrote it
- * @param unrestored how many of those, from the first, have no restore between them and its own
  */
 record Seal(
         String folder,
@@ -39,8 +38,7 @@ record Seal(
         boolean outweighsMark,
         boolean compared,
         Departure departure,
-        @Nullable List<UUID> ancestors,
-        long unrestored) {
+        @Nullable List<UUID> ancestors) {
     /** A later release may add fields at the end without raising it, since those are skipped. */
     private static final long FORMAT_VERSION = 2;
 
@@ -73,13 +71,7 @@ record Seal(
                 outweighsMark,
                 compared,
                 departure,
-                known,
-                unrestored);
-    }
-
-    /** The same, with the very log that it had there. A restore into another folder says nothing of the one that it came from. */
-    boolean hasTakenItsLogFrom(UUID history) {
-        return ancestors != null && hasGoneOnFrom(history) && ancestors.indexOf(history) < unrestored;
+                known);
     }
 
     byte[] toBytes() {
@@ -93,7 +85,6 @@ record Seal(
         if (ancestors != null) {
             departure.writeTo(out).number(ancestors.size());
             ancestors.forEach(out::uuid);
-            out.number(unrestored);
         }
         return Checksummed.close(out);
     }
@@ -115,8 +106,7 @@ record Seal(
                     in.flag(),
                     in.flag(),
                     in.hasMore() ? Departure.readFrom(in) : Departure.NONE,
-                    in.hasMore() ? readAncestors(in) : null,
-                    in.hasMore() ? in.number() : 0);
+                    in.hasMore() ? readAncestors(in) : null);
         } catch (MalformedException _) {
             return null;
         }
@@ -141,7 +131,6 @@ record Seal(
                 old.annex().outweighsMark(),
                 false,
                 Departure.NONE,
-                null,
-                0);
+                null);
     }
 }

@@ -38,7 +38,7 @@ public final class Sealer implements AutoCloseable {
     private String whereabouts = "";
     private @Nullable Identity owner;
     private List<UUID> ancestors = List.of();
-    private long unrestored;
+
     private boolean wasEmpty;
     private Vote vote = Vote.NONE;
     private LogPoint lastEntry = LogPoint.START;
@@ -70,7 +70,7 @@ public final class Sealer implements AutoCloseable {
     /** Comes before {@link #start}, and again if the node learns more of it. */
     public synchronized void onLineage(Lineage lineage) {
         ancestors = lineage.replaced();
-        unrestored = lineage.forksThatKeptTheLog();
+
         rewrite();
     }
 
@@ -375,8 +375,7 @@ public final class Sealer implements AutoCloseable {
                 marked,
                 compared,
                 vote.departure(),
-                ancestors,
-                unrestored);
+                ancestors);
     }
 
     /** One small write to memory, which no signal can tear. */

@@ -46,7 +46,7 @@ record SpentSeals(SealDirectory directory, String node, String folder) {
      */
     void spendAllBut(UUID own, Predicate<UUID> mayFollow) {
         directory.byHistory(node, SealDirectory.SUFFIX).forEach((history, seal) -> {
-            if (history.equals(own) || !(seal.folder().equals(folder) || follows(seal, own))) return;
+            if (history.equals(own) || !seal.folder().equals(folder)) return;
             spend(
                     history,
                     seal.ancestors() == null && mayFollow.test(history) ? seal.withAncestors(List.of(own)) : seal);
@@ -73,8 +73,9 @@ record SpentSeals(SealDirectory directory, String node, String folder) {
         });
     }
 
+    /** What went on in another folder may be a drill on a copy, or a restore, and says nothing of this one. */
     private boolean follows(Seal seal, UUID history) {
-        return seal.folder().equals(folder) ? seal.hasGoneOnFrom(history) : seal.hasTakenItsLogFrom(history);
+        return seal.folder().equals(folder) && seal.hasGoneOnFrom(history);
     }
 
     private Map<UUID, Seal> all() {

@@ -202,8 +202,7 @@ class SealerTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLaterHistoryInAnotherFolderProvesThisOneOldUnlessItWasRestored(boolean restored, @TempDir Path other)
-            throws IOException {
+    void aLaterHistoryInAnotherFolderSaysNothingOfThisOne(boolean restored, @TempDir Path other) throws IOException {
         Fork fork = restored
                 ? Fork.restoring(identity.history(), log.head(), true)
                 : Fork.ofAnEarlierRelease(identity.history(), new LogPoint(1, 1), log.head());
@@ -218,7 +217,7 @@ class SealerTest {
                     recalled::add);
             later.onConfirmed();
 
-            assertThat(restart(Vote.NONE)).isEqualTo(restored ? new LogPoint(1, 1) : null);
+            assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
         } finally {
             SealDirectory.usual().removeSealsOf(other);
         }
