@@ -64,7 +64,12 @@ enum Bug {
     DECLINE_IS_NOT_RECORDED(
             Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("sequencer.flat.FlatGroup", "neverSent", 1)),
     /** It applies only once the next leader has read it from the log. */
-    RULE_APPLIES_LATE(Fault.DELAY, Promise.WITHIN_RULES, new Gutted("sequencer.Sequencer", "changeRules")),
+    RULE_APPLIES_LATE(
+            Fault.DELAY,
+            Promise.WITHIN_RULES,
+            new Gutted("sequencer.Sequencer", "changeRules"),
+            // Without this no other voter confirms findings that lack the rule, and the order is only refused.
+            new Gutted("node.confirm.CrossCheck", "areNeeded")),
     /** Slow commits would hide it: the leader then refuses most of a rush, whose buyers come back one by one. */
     BALANCE_IGNORES_THE_WINDOW(
             Fault.FOLLOWER_LAGS,
