@@ -37,6 +37,9 @@ follow-up, with and without a third voter.
 The planted bug `LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD` can give no wrong answer any more, since a front's counts are
 only compared. `WRONG_INDEX_IS_LEFT_ALONE` takes its place.
 
+A leader whose followers are all silent writes nothing. Tests that paused them to get an uncommitted entry write it into
+the dead leader's log (`UnsentSale`), or leave one of four followers running (`ArchiveTest`). Their assertions are the same.
+
 ## Cost
 
 The leader resolves every append, so fronts no longer take that work off it. An append that comes to the leader, or

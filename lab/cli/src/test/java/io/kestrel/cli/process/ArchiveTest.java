@@ -129,7 +129,7 @@ class ArchiveTest extends ArchiveFixture {
     void aLeaderThatIsLeftAloneUploadsWhatWasCommittedAndNoMore() throws IOException {
         FaultyBucket bucket = faultyBucket();
         bucket.suffer(Trouble.FAILS, 100);
-        start(archivingTo(bucket.location(), options(3)));
+        start(archivingTo(bucket.location(), options(5)));
         await("a leader to be left alone with an append that cannot commit", this::strandAnAppend);
         LocalNode leader = cluster.nodes().stream()
                 .filter(node -> !node.isPaused())
@@ -247,11 +247,14 @@ class ArchiveTest extends ArchiveFixture {
         at(leader).settle(sale("A1", "ada"));
         long entries = lastIndexOf(leader);
         String key = UUID.randomUUID().toString();
-        cluster.allBut(leader).forEach(LocalNode::pause);
+        // One of the four must confirm the findings, or the leader would write nothing.
+        List<LocalNode> others = cluster.allBut(leader);
+        others.stream().skip(1).forEach(LocalNode::pause);
         AppendResult answer = at(leader)
                 .handle()
                 .append(sale(key, "bo").withKey(key), BRIEFLY)
                 .join();
+        others.getFirst().pause();
         assertThat(answer).isNotInstanceOf(AppendResult.Committed.class);
         if (answer instanceof AppendResult.Unknown && lastIndexOf(leader) > entries) return true;
         cluster.allBut(leader).forEach(LocalNode::resume);

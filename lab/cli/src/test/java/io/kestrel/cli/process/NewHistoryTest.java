@@ -153,9 +153,8 @@ class NewHistoryTest extends RealProcessTest {
     /** Every voter is dead afterwards. */
     private void leaveAnUncommittedSale(LocalNode leader) {
         at(leader).tryOnce(sale("A1", "late"));
-        cluster.allBut(leader).forEach(LocalNode::pause);
-        at(leader).tryOnce(sale("A2", "ghost"));
         cluster.killAll();
+        UnsentSale.leaveWith(leader, sale("A2", "ghost").events());
     }
 
     private void vouchFor(List<LocalNode> rebooted) {
