@@ -184,11 +184,11 @@ public final class Host implements AutoCloseable {
     }
 
     private List<HostFindings.Node> audit(long start, long head) {
-        long lastEntry = commitIndex();
+        var hashes = new HashComparison(layout.voterDoors().getFirst()::status, head, commitIndex());
         try (ExecutorService threads = Executors.newFixedThreadPool(AUDITS_AT_ONCE)) {
             return nodes.values().stream()
                     .filter(FleetNode::isUp)
-                    .map(node -> CompletableFuture.supplyAsync(() -> audit(node, start, head, lastEntry), threads))
+                    .map(node -> CompletableFuture.supplyAsync(() -> audit(node, start, hashes), threads))
                     .toList()
                     .stream()
                     .map(CompletableFuture::join)
@@ -204,18 +204,14 @@ public final class Host implements AutoCloseable {
                 .orElseThrow(() -> new ClusterException("No voter says how far it has committed."));
     }
 
-    /** @param lastEntry may lie beyond the head's: a Declined takes no position, yet changes the hash */
-    private HostFindings.Node audit(FleetNode node, long start, long head, long lastEntry) {
-        NodeStatus status = node.await(
-                "holding all of the log",
-                now -> FleetNode.number(now, "healing", "agreedPosition") >= head
-                        && FleetNode.number(now, "healing", "agreedIndex") >= lastEntry);
+    private HostFindings.Node audit(FleetNode node, long start, HashComparison hashes) {
+        NodeStatus status = node.await("holding all of the log", hashes::canJudge);
         TreeStatus place = TreeStatus.of(status);
         return new HostFindings.Node(
                 node.id,
                 place.depth(),
                 place.children().size(),
-                String.valueOf(FleetNode.detail(status, "healing", "agreedHash")),
+                hashes.of(status),
                 LogDigest.of(new NodeCopy(runtime, node.grpc), start));
     }
 

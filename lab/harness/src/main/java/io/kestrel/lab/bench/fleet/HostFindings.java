@@ -15,7 +15,7 @@ record HostFindings(
         String lag,
         FleetFaults.Outcome fleetFaults) {
     /** @param digest of the stage's events, as the node serves them */
-    record Node(String id, long depth, int children, String hash, LogDigest digest) {}
+    record Node(String id, long depth, int children, HashComparison.Hashes hashes, LogDigest digest) {}
 
     /** One process while the stage was measured. Its peak covers all of its life. */
     record Use(String kind, double cores, double peakMiB) {}

@@ -89,7 +89,7 @@ record StageResult(Stage stage, List<HostFindings> hosts, double leaderBytesPerS
         if (nodes.size() != voters.size() + stage.replicas())
             violations.add("only " + nodes.size() + " nodes were audited");
         for (HostFindings.Node node : nodes) {
-            if (!node.hash().equals(voter.hash()) || !node.digest().equals(voter.digest()))
+            if (node.hashes().differ() || !node.digest().equals(voter.digest()))
                 violations.add(node + " differs from " + voter);
         }
         return violations;
