@@ -89,6 +89,10 @@ public final class FaultyBucket implements AutoCloseable {
         distance = perCall;
     }
 
+    public Trouble trouble() {
+        return trouble;
+    }
+
     public void heal() {
         trouble = Trouble.NONE;
     }

@@ -40,6 +40,10 @@ public final class Verdict {
                 .toList();
     }
 
+    public long violationsOf(Promise promise) {
+        return score(promise).violations().get();
+    }
+
     /** Adds another run's figures to these. */
     public void add(Verdict other) {
         other.scores.forEach((promise, theirs) -> {

@@ -10,30 +10,42 @@ import io.kestrel.lab.torture.load.Patience;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The cluster's archive, in a bucket that stalls, fails and damages bytes by turns for the whole round, whatever else is going
  * on. So every other promise is also checked against a bad bucket. It has dice of its own, and is not counted among the hits.
  */
 final class BucketFaults implements AutoCloseable {
+    /** For so long, a cluster that needs the archive gets only what the bucket's faults let through. */
+    static final Duration TIME_WITH_A_BAD_BUCKET = Duration.ofSeconds(10);
+
     private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(2);
 
     private final Path folder;
     private final FaultyBucket bucket;
-    private final Dice dice;
+    private final Iterator<Turn> turns;
     private final Thread troubles =
             Thread.ofPlatform().name("bucket-faults").daemon().unstarted(this::trouble);
     private volatile boolean calm;
 
+    record Turn(Trouble trouble, int percentOfCalls, Duration length) {}
+
     BucketFaults(TortureOptions round) throws IOException {
+        this(round, turnsFrom(new Dice(Long.reverse(round.seed()))));
+    }
+
+    /** @param turns without end */
+    BucketFaults(TortureOptions round, Stream<Turn> turns) throws IOException {
         folder = round.folder();
         bucket = new FaultyBucket(folder.resolve("bucket"), round.seed());
-        dice = new Dice(Long.reverse(round.seed()));
+        this.turns = turns.iterator();
         TestCredentials.useInThisProcess();
         troubles.start();
     }
@@ -59,14 +71,30 @@ final class BucketFaults implements AutoCloseable {
                 .run(hashOfTheLog, TIME_TO_CATCH_UP, damaged);
     }
 
+    boolean isTroubled() {
+        return bucket.trouble() != Trouble.NONE;
+    }
+
+    /** The bucket is well until its next turn is due. */
+    void endThisTurn() {
+        bucket.heal();
+    }
+
+    private static Stream<Turn> turnsFrom(Dice dice) {
+        return Stream.generate(() -> dice.shuffled(List.of(Trouble.values())))
+                .flatMap(List::stream)
+                .map(trouble -> new Turn(
+                        trouble,
+                        dice.percent(40) ? 100 : dice.between(10, 60),
+                        // Some stalls outlast a call's time limit, so that an upload arrives after it was given up.
+                        Duration.ofMillis(dice.between(1_000, trouble == Trouble.STALLS ? 14_000 : 6_000))));
+    }
+
     private void trouble() {
         while (!calm) {
-            for (Trouble next : dice.shuffled(List.of(Trouble.values()))) {
-                bucket.suffer(next, dice.percent(40) ? 100 : dice.between(10, 60));
-                // Some stalls outlast a call's time limit, so that an upload arrives after it was given up.
-                Duration length = Duration.ofMillis(dice.between(1_000, next == Trouble.STALLS ? 14_000 : 6_000));
-                if (Patience.within(length, () -> calm)) break;
-            }
+            Turn turn = turns.next();
+            bucket.suffer(turn.trouble(), turn.percentOfCalls());
+            Patience.within(turn.length(), () -> calm);
         }
         bucket.heal();
     }

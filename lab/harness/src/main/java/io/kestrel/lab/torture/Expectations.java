@@ -5,6 +5,7 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
+import io.kestrel.lab.torture.load.Probes;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.model.Append;
@@ -12,6 +13,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,10 +25,11 @@ import java.util.function.BooleanSupplier;
 record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice) {
     private static final Duration TIME_TO_CARRY_ON = Duration.ofSeconds(30);
     private static final Duration TIME_TO_HEAL = Duration.ofMinutes(2);
+    private static final Duration TIME_TO_FALL_BEHIND = Duration.ofSeconds(10);
     private static final Duration STOPPED_FOR = Duration.ofSeconds(6);
 
     void majorityCarriesOn(List<Machine> unharmed, String despite) {
-        boolean committed = Patience.within(
+        boolean committed = rig.recoversWithin(
                 TIME_TO_CARRY_ON,
                 () -> workload.commitsThrough(dice.oneOf(unharmed).id()));
         observe(Promise.MAJORITY_CARRIES_ON, committed, "nothing committed through " + unharmed + " during " + despite);
@@ -45,10 +48,25 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
         observe(Promise.MAJORITY_CARRIES_ON, sold, "nothing was sold through " + unharmed + " during " + episode);
     }
 
+    /**
+     * A follower whose disk stalls keeps up for a moment, and a short episode may end before the load has read from it since.
+     * So this sells through the others and reads from it, until it has fallen behind. The checker judges those answers.
+     */
+    void readWhileItFallsBehind(Machine laggard) {
+        List<String> others =
+                rig.allBut(List.of(laggard)).stream().map(Machine::id).toList();
+        Clause unsold = Clause.noneEver(Query.tagged("seat:unsold"));
+        Probes probes = workload.probes();
+        Patience.within(
+                TIME_TO_FALL_BEHIND,
+                () -> !probes.sellThrough(others, unsold, TIME_TO_CARRY_ON, new Dice(0))
+                        || !probes.readsUpToDate(laggard.id()));
+    }
+
     boolean everyNodeHeals(String after) {
         var pending = new ArrayList<>(rig.votersAndReplicas());
         Map<Machine, BooleanSupplier> reads = new HashMap<>();
-        Patience.within(TIME_TO_HEAL, () -> {
+        rig.recoversWithin(TIME_TO_HEAL, () -> {
             // A crash is recorded as a violation here, and the run goes on to look for more.
             rig.votersAndReplicas().forEach(Machine::start);
             pending.removeIf(machine -> machine.node().isReady() && serves(machine, reads));

@@ -228,8 +228,10 @@ final class Nemesis {
     }
 
     private void play(Fault first, Episode episode) {
-        episode.add(first, strike(first));
+        Strike opening = episode.add(first, strike(first));
         long struckAt = history.now();
+        if (first == Fault.FOLLOWER_LAGS && hasHealthyMajority(episode))
+            expect.readWhileItFallsBehind(opening.victims().getFirst());
         for (int more = schedule.furtherFaults(); more > 0; more--) {
             Patience.pause(schedule.restBeforeFurtherFault());
             Fault next = schedule.furtherFault();

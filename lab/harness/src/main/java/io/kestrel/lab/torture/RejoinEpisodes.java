@@ -60,7 +60,7 @@ record RejoinEpisodes(
                 .anyMatch(reason -> reason.startsWith("the voters that run cannot elect")
                         && reason.contains("has lost data, and counts only")
                         && reason.contains("member vouch"));
-        Patience.within(TIME_TO_START, () -> {
+        rig.recoversWithin(TIME_TO_START, () -> {
             rig.machines().forEach(Machine::start);
             return asks.getAsBoolean()
                     || sound.stream().allMatch(machine -> machine.node().isReady());

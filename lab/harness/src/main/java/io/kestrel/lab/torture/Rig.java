@@ -12,22 +12,29 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Keyring;
+import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Target;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.lab.torture.machine.StarvationMeter;
+import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under torture: its machines and the network between them. */
 final class Rig implements AutoCloseable {
+    private static final List<String> WAITS_FOR_THE_ARCHIVE = List.of(
+            "comparing its log with the archive", "needs an answer from its archive", "its archive does not answer");
+
     private final FaultyNetwork network = new FaultyNetwork();
     private final List<Integer> proxyPorts = new ArrayList<>();
     private final List<Machine> machines = new CopyOnWriteArrayList<>();
@@ -35,11 +42,13 @@ final class Rig implements AutoCloseable {
     private final List<Machine> replicas;
     private final HistoryWriter history;
     private final LocalCluster cluster;
+    private final @Nullable BucketFaults bucket;
     private final int voters;
     private final boolean keepsSeals;
 
     Rig(TortureOptions options, HistoryWriter history, @Nullable BucketFaults bucket) {
         this.history = history;
+        this.bucket = bucket;
         voters = options.nodes();
         keepsSeals = options.edition().includes(Edition.V2);
         ClusterOptions shape = ClusterOptions.in(options.folder().resolve("cluster"))
@@ -133,6 +142,22 @@ final class Rig implements AutoCloseable {
                         > minority());
     }
 
+    /**
+     * Whether the condition came true within the limit. Voters with no seal must elect nobody until the archive answers, and
+     * the bucket's faults can outlast any limit. So they are cut short while a voter says that it waits for that answer.
+     */
+    boolean recoversWithin(Duration limit, BooleanSupplier condition) {
+        long since = System.nanoTime();
+        return Patience.within(limit, () -> {
+            if (condition.getAsBoolean()) return true;
+            if (bucket != null
+                    && System.nanoTime() - since > BucketFaults.TIME_WITH_A_BAD_BUCKET.toNanos()
+                    && bucket.isTroubled()
+                    && machines.stream().anyMatch(Rig::awaitsTheArchive)) bucket.endThisTurn();
+            return false;
+        });
+    }
+
     String describe() {
         return cluster.describe();
     }
@@ -151,6 +176,15 @@ final class Rig implements AutoCloseable {
         cluster.close();
         network.close();
         proxyPorts.forEach(FreePorts::release);
+    }
+
+    private static boolean awaitsTheArchive(Machine voter) {
+        return voter.isRunning()
+                && voter.node()
+                        .status()
+                        .map(NodeStatus::waitingFor)
+                        .filter(reason -> WAITS_FOR_THE_ARCHIVE.stream().anyMatch(reason::contains))
+                        .isPresent();
     }
 
     private boolean couldAcknowledge(Machine machine, Machine leader) {

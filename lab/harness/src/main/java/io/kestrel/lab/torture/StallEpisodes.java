@@ -65,7 +65,11 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
 
     void afterAFailedHandOver(Episode episode) {
         try (Lull lull = workload.lull()) {
-            episode.heal(episode.add(Fault.FAILED_HAND_OVER, failAHandOver(lull)));
+            episode.heal(episode.add(Fault.FAILED_HAND_OVER, failAHandOver(lull, choice.leaderFirst())));
+            // With dice of their own, so that a seed draws the same later faults with and without these turns.
+            for (int turn = 1; turn < TURNS; turn++)
+                episode.heal(
+                        episode.add(Fault.FAILED_HAND_OVER, failAHandOver(lull, choice.leaderFirst(new Dice(turn)))));
         }
     }
 
@@ -100,11 +104,16 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
     }
 
     /** The leader goes on in the same term without its last batch. A follower shows that batch before the leader has applied it. */
-    private Strike failAHandOver(Lull lull) {
-        List<Machine> voters = choice.leaderFirst();
+    private Strike failAHandOver(Lull lull, List<Machine> voters) {
         Machine leader = voters.getFirst();
         Machine follower = voters.getLast();
-        long headBefore = lull.headOf(leader.id());
+        Lull.Order first = lull.order(1);
+        Patience.within(
+                TIME_TO_TAKE_EFFECT, () -> first.sendThrough(leader.id()).join());
+        long headBefore = lull.highestSeen();
+        // Or a writer would be held at that batch, and not at the next.
+        Patience.within(
+                TIME_TO_TAKE_EFFECT, () -> voters.stream().allMatch(voter -> lull.headOf(voter.id()) >= headBefore));
         boolean held;
         boolean failed;
         try (ThreadStall applier = leader.stallAThread(APPLYING, 0)) {

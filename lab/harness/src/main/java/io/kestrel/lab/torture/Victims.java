@@ -68,7 +68,11 @@ final class Victims {
     }
 
     List<Machine> leaderFirst() {
-        List<Machine> order = dice.shuffled(rig.machines());
+        return leaderFirst(dice);
+    }
+
+    List<Machine> leaderFirst(Dice forTheRest) {
+        List<Machine> order = forTheRest.shuffled(rig.machines());
         Patience.within(timeToFindLeader, () -> {
             Optional<Machine> leader = rig.leader();
             leader.ifPresent(found -> Collections.swap(order, 0, order.indexOf(found)));

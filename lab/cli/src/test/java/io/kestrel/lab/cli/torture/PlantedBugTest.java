@@ -22,8 +22,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Execution(ExecutionMode.CONCURRENT)
 @Tag("slow")
 class PlantedBugTest {
+    static final int RATE = 300;
+
     /** A fault that strikes a cluster with nothing to lose brings out no bug. */
     private static final int APPENDS_BEFORE_FAULTS = 100;
+
+    static final Duration LENGTH = Duration.ofSeconds(3);
 
     @TempDir
     Path folder;
@@ -43,24 +47,31 @@ class PlantedBugTest {
     }
 
     static void assertIsCaught(Bug bug, Path folder) throws IOException, ClassNotFoundException {
+        assertIsCaught(bug, folder, RATE, LENGTH);
+    }
+
+    static void assertIsCaught(Bug bug, Path folder, int rate, Duration length)
+            throws IOException, ClassNotFoundException {
         BugPlanter.requireSoil(bug);
         long seed = Long.getLong("seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
         var options = new TortureOptions(
                 folder,
-                Duration.ofSeconds(3),
+                length,
                 bug.edition,
                 seed,
                 3,
                 0,
                 false,
-                300,
+                rate,
                 Set.of(bug.broughtOutBy),
                 TorturedNode.class.getName(),
                 List.of(BugPlanter.flagFor(bug, folder)),
                 false);
 
-        Verdict verdict = Torture.run(options, APPENDS_BEFORE_FAULTS, _ -> {});
+        Verdict verdict = Torture.run(options, rate == 0 ? 0 : APPENDS_BEFORE_FAULTS, _ -> {});
 
+        // A small number warns of a miss to come.
+        System.out.printf("%s at rate %d, seed %d: %d violations%n", bug, rate, seed, verdict.violationsOf(bug.breaks));
         assertThat(verdict.broken())
                 .as(
                         "%s should break %s, but seed %d broke %s:%n%s",

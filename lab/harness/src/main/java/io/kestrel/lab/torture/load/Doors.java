@@ -85,6 +85,10 @@ final class Doors implements AutoCloseable {
         return dice.oneOf(clients);
     }
 
+    List<HttpDoor> overHttp() {
+        return http;
+    }
+
     Door anyNode(Dice dice) {
         return dice.percent(70) ? anyDirect(dice) : dice.oneOf(http);
     }

@@ -85,6 +85,11 @@ public final class Lull implements AutoCloseable {
                 .orElse(0L);
     }
 
+    /** The highest position that any answer has shown. */
+    public long highestSeen() {
+        return calls.highestSeen();
+    }
+
     public void awaitAnswers() {
         orders.forEach(order -> order.attempts.forEach(CompletableFuture::join));
     }

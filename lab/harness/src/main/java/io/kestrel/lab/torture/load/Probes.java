@@ -1,8 +1,11 @@
 package io.kestrel.lab.torture.load;
 
+import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -115,6 +118,20 @@ public final class Probes {
                 .map(order -> CompletableFuture.runAsync(() -> calls.attempt(order, door, Calls.TIMEOUT), errands))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** Whether a fresh read gets an answer that covers all that is known. It draws from none of the round's dice. */
+    public boolean readsUpToDate(String node) {
+        long known = calls.highestSeen();
+        return calls.read(doors.to(node, new Dice(0)), Read.of(Selection.latest(Query.ALL)))
+                .filter(read -> read.head().value() >= known)
+                .isPresent();
+    }
+
+    void sendAGroup(Door door, Dice dice) {
+        List<Append> members =
+                dice.several(2, 2, () -> words.append(dice, List.of(words.event(dice, "Viewed", List.of()))));
+        calls.sendThrough(door, new Exchange(new Group(Condition.NONE, members), -1), dice);
     }
 
     /** Its batch is too large for the leader to compress on the spot. It is sent and settled in the background. */

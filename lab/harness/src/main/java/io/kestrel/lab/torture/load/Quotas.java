@@ -102,6 +102,18 @@ final class Quotas {
                 .forEach(CompletableFuture::join);
     }
 
+    /** Sets a rule on a new tag, and as soon as that is acknowledged sells more than it allows. */
+    void overdrawANewRule(String node, Dice dice) {
+        String tag = words.unique("last:");
+        var rule = new Rule(words.unique("last-") + "-few", tag, false, List.of("Sold"), List.of(), 1);
+        if (!keepers.getFirst().apply(RuleChange.set(rule), dice)) return;
+        var order = new Exchange(words.append(dice, dice.several(2, 2, () -> words.event(dice, "Sold", List.of(tag)))));
+        calls.attempt(order, doors.to(node, dice), Calls.TIMEOUT);
+        // An order that has only been refused has not met the rule.
+        while (!order.isSettled() && !calls.isGivingUp()) calls.settle(order, dice);
+        calls.record(order);
+    }
+
     /** One or two tags, of which some have limits, some rules and some both. A few have a condition too. */
     private Append anyAppend(Dice dice) {
         List<String> tags = dice

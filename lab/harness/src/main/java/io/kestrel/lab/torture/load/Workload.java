@@ -63,6 +63,7 @@ public final class Workload implements AutoCloseable {
     private final List<ConsumerLoad> consumers = new ArrayList<>();
     private final AtomicInteger workersUnderWay = new AtomicInteger();
     private volatile boolean consuming = true;
+    private @Nullable Quotas quotas;
     private final List<Subscription> neverRead = new ArrayList<>();
     private final AtomicInteger errandsUnderWay = new AtomicInteger();
     private final AtomicInteger subscribersUnderWay = new AtomicInteger();
@@ -103,9 +104,9 @@ public final class Workload implements AutoCloseable {
         for (String node : doors.nodes())
             neverRead.add(doors.to(node, dice).handle().subscribe(Query.ALL, Position.START));
         if (!hasLimits()) return;
-        var quotas = new Quotas(doors, calls, words, readers, history);
+        quotas = new Quotas(doors, calls, words, readers, history);
         pace(varied / 4, quotas::anyErrand);
-        quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
+        if (rate > 0) quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
         if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
         if (hasFollowUps()) pace(varied / 8, new Holds(calls, words, history)::raceAnExpiry);
         if (!edition.includes(Edition.V7)) return;
@@ -228,6 +229,16 @@ public final class Workload implements AutoCloseable {
     public Optional<Position> freshHead(String node) {
         return calls.read(doors.to(node, dice), Read.of(Selection.latest(Query.ALL)))
                 .map(ReadResult::head);
+    }
+
+    /**
+     * Gives each node the calls that the load draws so seldom that a short round may have none. They settle with the load, and
+     * draw from none of the round's dice.
+     */
+    public void makeRareCalls() {
+        for (Door door : doors.overHttp()) spawn(errandsUnderWay, () -> probes().sendAGroup(door, new Dice(0)));
+        if (!(quotas instanceof Quotas started)) return;
+        for (String node : doors.nodes()) spawn(errandsUnderWay, () -> started.overdrawANewRule(node, new Dice(0)));
     }
 
     /** Starts nothing new, and gives all that is under way this long to get a final answer. */
