@@ -16,7 +16,8 @@ commits. The engine copied the list in the first call, and sent in the second.
 
 An unconditional append with no context is stored inside `appendEvents`, and so cannot be rolled back. Otherwise the list
 is read at the commit. That alone would have stored a handler's decision with no condition, since Axon makes that before
-the handlers run. So whatever is sourced after `appendEvents` adds a clause of its own. An event that comes during the
+the handlers run. So whatever is sourced after `appendEvents` adds a clause of its own, if an event follows it. At first
+every such read did, and an independent check found that a handler which only fed a gauge then failed 39 of 40 sales. An event that comes during the
 commit itself fails the unit of work.
 
 ## Test

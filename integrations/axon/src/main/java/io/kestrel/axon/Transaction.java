@@ -10,8 +10,9 @@ import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.axonframework.eventsourcing.eventstore.AppendCondition;
 import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejectedException;
@@ -34,8 +35,8 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     private final ConsistencyMarker marker;
     private final List<Clause> clauses;
 
-    /** What those handlers read, after Axon has made the condition. */
-    private final List<History> lateReads = new CopyOnWriteArrayList<>();
+    /** What those handlers read, after Axon has made the condition, and how many events there were by then. */
+    private final Map<History, Integer> lateReads = new ConcurrentHashMap<>();
 
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile int sentEvents;
@@ -57,7 +58,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     }
 
     void dependOn(History read) {
-        lateReads.add(read);
+        lateReads.put(read, events.size());
     }
 
     /** For a caller that will not wait for the commit. */
@@ -82,7 +83,9 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
             // Nothing is written, so there is nothing for the condition to protect.
             if (translated.isEmpty()) return CompletableFuture.completedFuture(ConsistencyMarker.ORIGIN);
             List<Clause> all = new ArrayList<>(clauses);
-            lateReads.forEach(read -> read.stillHolds().ifPresent(all::add));
+            lateReads.forEach((read, eventsBefore) -> {
+                if (translated.size() > eventsBefore) read.stillHolds().ifPresent(all::add);
+            });
             Append append = Append.of(translated).onlyIf(new Condition(all));
             return client.append(append)
                     .thenApplyAsync(result -> markerOf(result, append.key()), KestrelEventStorageEngine.HANDLERS);

@@ -167,7 +167,18 @@ class EngineTest {
         assertThat(typesOf(ofSeat)).containsExactly("Rival");
     }
 
+    @Test
+    void unlessItAppendsNothing() {
+        sellAndAdd(List.of(), () -> append(AppendCondition.none(), List.of(event("Rival", seat))));
+
+        assertThat(typesOf(ofSeat)).containsExactly("Rival", "Sold");
+    }
+
     private void sellAndIssueAfter(Runnable onceTheHandlerHasRead) {
+        sellAndAdd(List.of(event("Issued", seat).event()), onceTheHandlerHasRead);
+    }
+
+    private void sellAndAdd(List<EventMessage> ofTheHandler, Runnable onceTheHandlerHasRead) {
         EventStore store = storeOfTheSeat();
         store.subscribe((events, unit) -> {
             if (!events.getFirst().type().name().equals("Sold")) return CompletableFuture.completedFuture(null);
@@ -176,7 +187,7 @@ class EngineTest {
                     .reduce(0, (count, entry) -> count + 1)
                     .join();
             onceTheHandlerHasRead.run();
-            return store.publish(unit, List.of(event("Issued", seat).event()));
+            return store.publish(unit, ofTheHandler);
         });
         new SimpleUnitOfWorkFactory(EmptyApplicationContext.INSTANCE)
                 .create()
