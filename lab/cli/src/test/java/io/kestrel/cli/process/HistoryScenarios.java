@@ -226,12 +226,9 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             List<LocalNode> rolledBack = List.of(base, rest.getFirst());
             cluster.at(base, direct -> direct.settle(Append.of(sale())));
             rest.forEach(node -> node.await("the sale", status -> status.head().value() == 1));
-            cluster.at(base, direct -> {
-                direct.wholeLog();
-                rest.forEach(LocalNode::pause);
-                return direct.tryOnce(Append.of(sale()));
-            });
+            cluster.at(base, Direct::wholeLog);
             own.killAll();
+            UnsentSale.leaveWith(base, List.of(sale()));
             rolledBack.forEach(node -> Folders.copy(node.dataDir(), snapshotOf(node)));
             rest.forEach(LocalNode::start);
             rest.forEach(LocalNode::awaitReady);

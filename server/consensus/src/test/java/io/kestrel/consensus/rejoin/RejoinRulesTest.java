@@ -57,7 +57,7 @@ class RejoinRulesTest {
 
         assertThat(stands(UNCONFIRMED, earlier, alone)).isFalse();
         assertThat(stands(Standing.SEALED, earlier, alone)).isFalse();
-        assertThat(stands(Standing.CATCHING_UP, earlier, alone)).isTrue();
+        assertThat(stands(Standing.CATCHING_UP, earlier, THREE)).isTrue();
         assertThat(stands(UNCONFIRMED, Candidacy.ORDINARY, alone)).isTrue();
     }
 
