@@ -12,7 +12,7 @@ decides nothing, and is true only of the builds that it names.
 | Entry | Subject | Status |
 |---|---|---|
 | [commit-path](commit-path.md) | Conditions are checked in a small window, and the index only follows | Holds |
-| [fronts](fronts.md) | Rebuilding the request path, so that every voter resolves | Holds, but misses its targets |
+| [fronts](fronts.md) | Rebuilding the request path, so that every voter resolves | Holds, but the leader [repeats every finding](bugs/commits-rested-on-one-index.md) |
 | [ticks](ticks.md) | The gateway's sockets, ticks and loops | Holds |
 | [client-home](client-home.md) | One home voter for a client's calls | Holds |
 | [homes-in-python-and-typescript](homes-in-python-and-typescript.md) | The same in the other two clients | Holds |
@@ -66,6 +66,7 @@ decides nothing, and is true only of the builds that it names.
 | [cold-index](cold-index.md) | What a cold look-up reads | Holds |
 | [compression](compression.md) | Old segments are replaced by one rename, and made plain again for any write | Holds. It reverses its own first choice. |
 | [healing](healing.md) | Repair in place, entry by entry | Holds. [thirty-billion](thirty-billion.md) changed the order of scrubbing. |
+| [exported-records](exported-records.md) | An export has a line for every kind of record | Holds |
 | [importing](importing.md) | An import writes the log and the index once, and resumes by comparing | Holds |
 | [backup](backup.md) | A backup is the committed batches, byte for byte | Its format was superseded by [archive](archive.md). How a restore becomes a cluster holds. |
 | [archive](archive.md) | A continuous backup that any voter may write, with no lock and no manifest | Holds |
@@ -138,6 +139,7 @@ decides nothing, and is true only of the builds that it names.
 | [moving-storm](moving-storm.md) | A storm whose hot tag moves | Holds |
 | [benchmarks-on-several-machines](benchmarks-on-several-machines.md) | Spreading the load over machines | Holds |
 | [interfaces](interfaces.md) | Timing every interface | Holds |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The on-sale beside `d09e3105` | Record of runs |
 | [intermittent-tests](intermittent-tests.md) | Why each full run had a few failures, and how they were found | Holds |
 | [test-time](test-time.md) | Where the tests' time goes, and how they share the cores | Holds |
 | [local-cluster](local-cluster.md) | Real processes on one machine, with no orphans | Holds |

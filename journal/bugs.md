@@ -1,9 +1,64 @@
 # Bugs
 
 Each bug that was fixed after `a69ddc4f` has a file in [bugs/](bugs): how it showed, its cause, the fix and its test.
-Earlier ones have [a line each](#up-to-a69ddc4f). [The roadmap](../docs/roadmap.md#known-bugs) has those that are open.
+Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#known-issues) has those that are open.
 
-## Since `2f8ca06c`
+## Since `d09e3105`
+
+- [HANG3. A base that crashed in a vouch never returned](bugs/HANG3-base-alone-in-its-history.md)
+- [LOSS1. A true vouch beside a working leader cut an acknowledged sale](bugs/LOSS1-vouch-beside-a-leader.md)
+- [LOSS10. After a rollback, the evidence was ignored](bugs/LOSS10-evidence-of-a-rollback-is-ignored.md)
+- [LOSS11. A founder that had forked went on serving its fork](bugs/LOSS11-forked-founder-serves-its-fork.md)
+- [LOSS13. The last quarter of a second](bugs/LOSS13-the-last-quarter-second.md)
+- [LOSS2. A start erased the seal that proved its disk old](bugs/LOSS2-a-start-erases-the-seal.md)
+- [LOSS5. A promotion gave up sales that it could keep](bugs/LOSS5-promotion-gives-up-intact-sales.md)
+- [Export, salvage and import dropped rules, closed keys and consumers](bugs/LOSS6-export-drops-records.md)
+- [Salvage missed intact sales, and said nothing](bugs/LOSS7-salvage-misses-intact-sales.md)
+- [LOSS8. The archive was 12 to 25 seconds behind while the bucket took every upload](bugs/LOSS8-deletes-hold-the-archive-back.md)
+- [WRONG1. The restore runbook founded two clusters, and sold before the rules were back](bugs/WRONG1-restore-founds-two-clusters.md)
+- [Through Axon, events that were never stored were confirmed](bugs/axon-confirms-what-was-not-stored.md)
+- [A segment that Axon claimed later carried on beyond the fork](bugs/axon-late-segment-passes-the-fork.md)
+- [A position with no history passes for one of the present (open)](bugs/bare-position-of-a-lost-history.md)
+- [`BoxOffice` refused every earlier booking after a true vouch](bugs/box-office-refuses-bookings-after-a-vouch.md)
+- [A changed term in a copied segment spread, before format 4](bugs/changed-term-in-a-copied-segment-spreads.md)
+- [WRONG8. One voter's wrong index sold a seat twice](bugs/commits-rested-on-one-index.md)
+- [Three recipes of the consumers' guide lost work (LOSS9, LOSS4, WRONG7)](bugs/consumer-guide-loses-work.md)
+- [Idle consumers' queries killed small nodes (CRASH3)](bugs/consumers-queries-fill-the-heap.md)
+- [HANG5. Costly work never ended while others appended](bugs/costly-work-never-catches-the-window.md)
+- [WRONG5. Batches without events ran the log's time ahead](bugs/declines-run-the-logs-time-ahead.md)
+- [A node of `2f8ca06c` took vouches and changes of voters without their guards](bugs/earlier-release-takes-calls-without-their-guards.md)
+- [A seal of an earlier release let an outgrown disk lead alone](bugs/earlier-seal-elects-an-outgrown-disk.md)
+- [An early `member adopt` blessed every later snapshot](bugs/early-adoption-blesses-later-snapshots.md)
+- [After a false vouch, a client's old `after` sold a seat twice](bugs/false-vouch-lets-an-old-after-pass.md)
+- [CRASH1 and CRASH3. One follow-up under many rules killed every leader, for good](bugs/follow-ups-under-rules-kill-every-leader.md)
+- [The guide's checkout sold a seat twice](bugs/guides-checkout-sells-a-seat-twice.md)
+- [A late copy of a delete wiped the new consumer (LOSS9)](bugs/late-copy-of-a-consumer-call.md)
+- [A lost checkpoint was refused at first, and accepted on a retry](bugs/lost-checkpoint-passes-on-a-retry.md)
+- [CRASH4. One writer froze everyone else's calls or holds](bugs/one-writer-holds-up-the-others.md)
+- [One append's order keys killed leaders and small replicas (CRASH2)](bugs/order-keys-fill-the-heap.md)
+- [Any other event with a seat's tag stranded or freed that seat](bugs/other-events-strand-a-seat.md)
+- [A pause of four seconds sent new clients to a restore drill](bugs/pause-sends-new-clients-to-a-drill.md)
+- [A replica that missed a vouch kept a promoted cluster from being founded](bugs/promoted-replica-that-missed-a-vouch.md)
+- [Java's client stored a record in part](bugs/record-loses-a-collections-field.md)
+- [A reader of the Kafka relay dropped new sales after a restore](bugs/relay-reader-drops-sales-after-a-restore.md)
+- [The Kafka relay never finished a large append, and lost records beside a bad one](bugs/relay-sends-an-append-one-record-at-a-time.md)
+- [The Kafka relay stood still for five minutes after Kafka was back](bugs/relay-stands-still-after-kafka-is-back.md)
+- [`replay` and `discard` missed a message, or took one too many (WRONG11)](bugs/replay-misses-or-takes-too-many.md)
+- [A read replica stayed under a voter whose disk was stuck, or kept returning to it](bugs/replica-stays-under-a-stuck-voter.md)
+- [Restarted and new voters believed a step of the clocks](bugs/restarted-and-new-voters-believe-a-step.md)
+- [A restore lost the cluster's id, and no check said so](bugs/restore-loses-the-clusters-id.md)
+- [`rule check` passed a rule with a misspelt type](bugs/rule-check-passes-a-misspelt-type.md)
+- [The same consumer was refused at the next start (WRONG13)](bugs/same-consumer-is-refused.md)
+- [A second `unless`, `notAfter` or `followedBy` dropped the first](bugs/second-unless-drops-the-first.md)
+- [The example shop told a fan what was not so](bugs/shop-tells-a-fan-what-is-not-so.md)
+- [A sound reader got 422 just as its node became ready](bugs/sound-reader-gets-422-as-a-node-gets-ready.md)
+- [A Spring listener was acknowledged before it ran, or never ran](bugs/spring-listener-loses-its-work.md)
+- [LOSS4. A stale receipt closed the order's key for good](bugs/stale-receipt-closes-the-key.md)
+- [Standing tickets did not count towards a fan's six](bugs/standing-tickets-pass-six-a-fan.md)
+- [Over UmaDB's protocol and /dcb, a resend had another key, and two rivals had the same](bugs/traced-resend-has-another-key.md)
+- [A running view retired itself when its database went back](bugs/view-retires-itself-when-its-database-goes-back.md)
+
+## From `2f8ca06c` to `d09e3105`
 
 - [A message that crashed its workers had their other messages parked too](bugs/a-crashing-message-parks-its-neighbours.md)
 - [A segment could hold any amount of plain data](bugs/a-segment-holds-any-amount-of-plain-data.md)

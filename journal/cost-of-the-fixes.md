@@ -1,0 +1,20 @@
+# What the fixes since `d09e3105` cost
+
+`./kestrel bench onsale` ran three times on each build, alternately, on an otherwise idle virtual machine with 32 AMD EPYC
+hardware threads. Every run committed 120,900 to 121,000 appends a second, answered every call and passed its audit.
+
+| Build | Seed | Cores for 100,000 a second | Worst p99, ms | Bystanders' p99 | Subscribers' p99 | Floor | Waiting for the host, s |
+|---|---|---|---|---|---|---|---|
+| `d09e3105` | 611631029 | 17.2 | 27.4 | 15.8 | 14.8 | 4.20 | 7 |
+| `4ef56af2` | 1370737373 | 18.8 | 204 | 35.8 | 26.2 | 3.70 | 43 |
+| `d09e3105` | 1777206092 | 17.2 | 32.7 | 16.8 | 14.8 | 4.15 | 3 |
+| `4ef56af2` | 280624369 | 18.7 | 42.2 | 21.2 | 19.4 | 3.94 | 11 |
+| `d09e3105` | 1708920478 | 17.4 | 56.9 | 19.5 | 15.1 | 3.10 | 57 |
+| `4ef56af2` | 1056067275 | 19.0 | 40.7 | 19.9 | 16.2 | 4.12 | 10 |
+
+The median cost rose by 9%, and bystanders' p99 from 16.8 to 21.2 ms. Both lie outside the earlier range. The worst group's
+median, 42 ms, lies inside it. The run with 204 ms was not traced.
+
+Three changes are on this path, and none was timed alone: the second sync of each write,
+[the second index](bugs/commits-rested-on-one-index.md), and the box office's queries, which name more types. No other
+scenario was run.
