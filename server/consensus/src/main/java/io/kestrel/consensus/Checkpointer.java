@@ -22,7 +22,7 @@ final class Checkpointer {
     private volatile long checkpointedIndex;
     private volatile long markedIndex;
     private long lastIndexAtLastTick;
-    private long nextCheckpointNanos;
+    private volatile long nextCheckpointNanos;
 
     Checkpointer(VoterContext context, DataFolder folder, SegmentLog log, BackgroundTask files, Adoption adoption) {
         this.context = context;
@@ -43,7 +43,6 @@ final class Checkpointer {
         } else if (!context.format().isSaved()) {
             files.start(context.format()::save);
         } else if (now >= nextCheckpointNanos && raft.durableIndex() > checkpointedIndex) {
-            nextCheckpointNanos = now + context.options().checkpointInterval().toNanos();
             checkpoint(raft);
         } else if (isIdle && raft.durableIndex() > Math.max(markedIndex, checkpointedIndex)) {
             files.start(() -> markCommit(raft.durableIndex()));
@@ -60,6 +59,9 @@ final class Checkpointer {
 
     void checkpoint(Raft raft) {
         files.start(() -> {
+            // Only here, since a task is dropped while another runs.
+            nextCheckpointNanos = context.clock().nanos()
+                    + context.options().checkpointInterval().toNanos();
             Checkpoint checkpoint = raft.checkpoint();
             if (checkpoint.index() <= checkpointedIndex) return;
             context.format().save();
