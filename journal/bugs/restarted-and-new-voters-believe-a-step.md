@@ -22,6 +22,9 @@ the note. The seal was the other place for this, but it is lost at a reboot, and
 A process takes a step from any voter until it is confirmed. Taking it from every voter that is new to it was rejected: a
 newcomer with a wrong clock could then pull a running cluster back.
 
+At first the note was not renewed while a step was held back. An independent check found that a reboot which corrected the
+clock then had the step taken off the right time. It is renewed every five seconds now.
+
 A clock that is corrected during an outage longer than the step is held back wrongly, with the alarm, until
 `confirm-clock`. A step that comes while most machines are down is believed: nothing tells it from a long outage.
 

@@ -143,8 +143,8 @@ public final class Archiver implements AutoCloseable {
         try {
             found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
         } catch (ArchiveException foreign) {
-            if (presence.objectionToFindingNone(history) != null || (!guard.gate().isOpen() && !holdsAnAncestors()))
-                throw foreign;
+            if (presence.objectionToFindingNone(history) != null
+                    || (!guard.gate().isOpen() && !holdsAnAncestors())) throw foreign;
             guard.onNothingToCompare();
             return;
         }

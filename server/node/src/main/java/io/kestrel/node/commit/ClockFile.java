@@ -99,6 +99,9 @@ final class ClockFile {
 
     private static boolean stillHolds(Note last, Note now) {
         if (Math.abs(now.reading.heldBackMillis() - last.reading.heldBackMillis()) > TOLERANCE_MILLIS) return false;
+        // Only against a recent note can the next boot tell that the clock has been corrected.
+        if (now.reading.heldBackMillis() > 0 && now.reading.millis() - last.reading.millis() > TOLERANCE_MILLIS)
+            return false;
         return now.boot.equals(MachineBoot.UNKNOWN)
                 || (now.boot.continues(last.boot)
                         && Math.abs(now.reading.millis() - last.millisAt(now.boot)) <= TOLERANCE_MILLIS);

@@ -62,6 +62,19 @@ class ClockFileTest {
     }
 
     @Test
+    void aRebootMayCorrectOneThatWasHeldBackForLong() {
+        error = HOUR;
+        file.save();
+        trueMillis += 5 * HOUR;
+        file.save();
+
+        error = 0;
+        reboot();
+
+        assertHoldsBack(0);
+    }
+
+    @Test
     void oneThatWasConfirmedStaysSo() {
         error = HOUR;
         file.save();
