@@ -71,7 +71,7 @@ public final class KestrelListeners implements BeanPostProcessor, SmartLifecycle
     }
 
     private void requireWorkable(Method method, Class<?> type) {
-        if (!List.of(method.getParameterTypes()).equals(List.of(ConsumerMessage.class)))
+        if (!takesAMessage(method))
             throw new IllegalStateException("a @KestrelListener takes one ConsumerMessage, unlike " + method);
         if (method.getReturnType() != void.class)
             throw new IllegalStateException(
@@ -106,9 +106,21 @@ public final class KestrelListeners implements BeanPostProcessor, SmartLifecycle
     private void makeLazyListeners() {
         for (String name : context.getBeanNamesForType(Object.class, true, false)) {
             Class<?> type = context.getType(name, false);
-            if (type != null && !listeners.containsKey(name)) register(name, ClassUtils.getUserClass(type));
+            if (type == null || listeners.containsKey(name)) continue;
+            register(name, ClassUtils.getUserClass(type));
+            // Only the bean itself can show whether its class has the annotation that its declared type lacks.
+            if (takesMessages(type) && context.isSingleton(name)) context.getBean(name);
         }
         List.copyOf(listeners.keySet()).forEach(context::getBean);
+    }
+
+    private static boolean takesMessages(Class<?> type) {
+        ReflectionUtils.MethodFilter handlers = KestrelListeners::takesAMessage;
+        return !MethodIntrospector.selectMethods(type, handlers).isEmpty();
+    }
+
+    private static boolean takesAMessage(Method method) {
+        return List.of(method.getParameterTypes()).equals(List.of(ConsumerMessage.class));
     }
 
     /** Through the bean's proxy, so that {@code @Transactional} commits before the acknowledgement. */

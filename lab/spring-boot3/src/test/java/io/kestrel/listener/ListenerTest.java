@@ -72,9 +72,14 @@ class ListenerTest {
                 .noneMatch(thread -> thread.getName().startsWith("kestrel-tickets-"));
     }
 
-    static class Mailer {
+    interface Mailing {
+        void mail(ConsumerMessage message);
+    }
+
+    static class Mailer implements Mailing {
+        @Override
         @KestrelListener("mail")
-        void mail(ConsumerMessage message) {}
+        public void mail(ConsumerMessage message) {}
     }
 
     @EnableAsync
@@ -89,9 +94,10 @@ class ListenerTest {
     void aLazyListenerWorksThoughNobodyAsksForItsBean(EmbeddedKestrel node) {
         mailing(node)
                 .withBean(Mailer.class, Mailer::new, definition -> definition.setLazyInit(true))
+                .withBean(Mailing.class, Mailer::new, definition -> definition.setLazyInit(true))
                 .run(context -> assertThat(
                                 context.getBean(KestrelListeners.class).all())
-                        .hasSize(1));
+                        .hasSize(2));
     }
 
     @Test
