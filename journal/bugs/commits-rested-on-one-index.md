@@ -39,6 +39,7 @@ only compared. `WRONG_INDEX_IS_LEFT_ALONE` takes its place.
 
 A leader whose followers are all silent writes nothing. Tests that paused them to get an uncommitted entry write it into
 the dead leader's log (`UnsentSale`), or leave one of four followers running (`ArchiveTest`). Their assertions are the same.
+The followers must still be paused first. In one run they elected a leader between two kills, whose log then won the vouch.
 
 ## Cost
 

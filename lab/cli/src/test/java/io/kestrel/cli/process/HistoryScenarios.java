@@ -227,6 +227,7 @@ abstract class HistoryScenarios extends ClientScenarioFixture {
             cluster.at(base, direct -> direct.settle(Append.of(sale())));
             rest.forEach(node -> node.await("the sale", status -> status.head().value() == 1));
             cluster.at(base, Direct::wholeLog);
+            rest.forEach(LocalNode::pause);
             own.killAll();
             UnsentSale.leaveWith(base, List.of(sale()));
             rolledBack.forEach(node -> Folders.copy(node.dataDir(), snapshotOf(node)));

@@ -153,6 +153,7 @@ class NewHistoryTest extends RealProcessTest {
     /** Every voter is dead afterwards. */
     private void leaveAnUncommittedSale(LocalNode leader) {
         at(leader).tryOnce(sale("A1", "late"));
+        cluster.allBut(leader).forEach(LocalNode::pause);
         cluster.killAll();
         UnsentSale.leaveWith(leader, sale("A2", "ghost").events());
     }
