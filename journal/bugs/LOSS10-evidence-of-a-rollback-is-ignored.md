@@ -35,7 +35,8 @@ An alarm for every cut after a reboot was weighed and dropped: each power cut un
 
 ## Cost
 
-One more sync when a voter falls idle. Turning on an archive in a folder across a reboot of every machine needs a vouch.
+One more sync when a voter falls idle. Turning on an archive in a folder across a reboot of every machine needs
+[one step by hand](first-start-with-an-archive-waits.md).
 
 ## What is left
 

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.seal.SealDirectory;
@@ -11,7 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -40,6 +45,39 @@ class FirstUploadTest {
 
             await(() -> nodes.status("n1").details().get("archive") instanceof Map<?, ?> status
                     && "1".equals(String.valueOf(status.get("position"))));
+        } finally {
+            nodes.close();
+        }
+    }
+
+    @Test
+    void turningItOnWithNoSealsWaitsForTheStepThatTheStatusNames(@TempDir Path root) throws IOException {
+        Path place = Files.createDirectory(root.resolve("archive"));
+        var archive = new AtomicReference<ArchiveOptions>();
+        var nodes = new WholeNodes(root, config -> config.withArchive(archive.get()));
+        try {
+            nodes.found();
+            nodes.sellThrough("n1", "seat:1");
+            UUID history = nodes.status("n1").history();
+            VOTERS.forEach(nodes::stop);
+            VOTERS.forEach(id -> SealDirectory.usual().removeSealsOf(nodes.disk(id)));
+            archive.set(
+                    new ArchiveOptions(new ArchiveLocation.Folder(place), Duration.ofMillis(200), Duration.ofHours(1)));
+            VOTERS.forEach(nodes::start);
+            Matcher advice = Pattern.compile("create an empty folder named `(.+?)` in it")
+                    .matcher("");
+            await(() -> VOTERS.stream()
+                    .allMatch(id -> advice.reset(String.valueOf(nodes.status(id).waitingFor()))
+                            .find()));
+            assertThat(place).isEmptyDirectory();
+
+            Files.createDirectory(place.resolve(advice.group(1)));
+
+            await(() -> VOTERS.stream().allMatch(id -> nodes.status(id).ready()));
+            nodes.sellThrough("n1", "seat:2");
+            await(() -> nodes.status("n1").details().get("archive") instanceof Map<?, ?> status
+                    && "2".equals(String.valueOf(status.get("position"))));
+            assertThat(nodes.status("n1").history()).isEqualTo(history);
         } finally {
             nodes.close();
         }

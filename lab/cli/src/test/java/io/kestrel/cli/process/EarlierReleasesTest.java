@@ -136,6 +136,8 @@ class EarlierReleasesTest extends RealProcessTest {
     @Test
     void itsIndexHasNoDigestAndIsRestoredFromAnArchiveAllTheSame() throws IOException {
         String archive = Files.createDirectory(dir.resolve("archive")).toString();
+        // These voters have no seals, so a new archive takes the step that their status would name.
+        Files.createDirectory(Path.of(archive, ".kestrel"));
         start(ArchiveFixture.archivingTo(archive, unpackedCluster("4f49d9d")));
         await("a checkpoint of the index", () -> ArchiveFixture.newestCheckpoint(archive) > 0);
         await(

@@ -10,6 +10,11 @@ public final class ArchiveMessages {
     static final String OTHERS_MAY_WAIT =
             "But its archive does not answer, and a voter that has restarted with no seal does not vote until it does: see each voter's status.";
 
+    /** Disks that have never had an archive look like snapshots from before it, so only an operator can tell. */
+    static final String UNCLAIMED = "It is empty, as a share that is not mounted would be. "
+            + "If this cluster has never had an archive, and that is the right place and is mounted, "
+            + "create an empty folder named `" + FolderClaim.NAME + "` in it, which makes it answer.";
+
     private ArchiveMessages() {}
 
     static String silent(ArchiveLocation location, String why, String address) {

@@ -152,8 +152,7 @@ public final class Archiver implements AutoCloseable {
         if (end.index() == 0 && presence.objectionToAnEmptyPlace(succession(history)) instanceof String objection)
             throw new ArchiveException(objection);
         // The disks may be from before the first upload, and so before any note of it.
-        if (end.index() == 0 && guard.needsAnAnswer())
-            throw new ArchiveException("It is empty, as a share that is not mounted would be.");
+        if (end.index() == 0 && guard.needsAnAnswer()) throw new ArchiveException(ArchiveMessages.UNCLAIMED);
         guard.onListedForAll(history, end);
     }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * which no listing of objects shows. A bucket needs none: one that is away does not answer.
  */
 record FolderClaim(ArchiveLocation location) {
-    private static final String NAME = ".kestrel";
+    static final String NAME = ".kestrel";
 
     /** Blocks. */
     boolean isMissing() {
