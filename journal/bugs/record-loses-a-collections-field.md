@@ -21,3 +21,5 @@ TypeScript had the same hole: a subclass of `Array` with private fields, and a `
 **Tests.** `WholeOrRefusedTest` (two tests) and `data.test.ts`, which fail without the fix.
 
 **Cost.** Such records are refused. Each `File`, `Locale`, `TimeZone`, `URI` or `Currency` is parsed once more. The bytes of accepted records are the same.
+
+**Later.** This rule [refused the lists of JPA, and was narrowed](record-with-a-librarys-list-is-refused.md).

@@ -96,6 +96,7 @@ final class LossGuard extends BeanSerializerModifier {
         for (Field field : OwnFields.of(bean.getBeanClass())) {
             guarded = new Only<Object>(
                     guarded,
+                    property -> OwnFields.isPromised(field, property.getType()),
                     value -> OwnFields.onlyHoldsTheElements(field, bean, value),
                     field.getDeclaringClass().getName() + "." + field.getName()
                             + " would be left out. Make it a component of a record, or copy the rest into a class of the JDK.");
@@ -189,12 +190,22 @@ final class LossGuard extends BeanSerializerModifier {
 
     private static final class Only<T> extends JsonSerializer<T> implements ContextualSerializer {
         private final JsonSerializer<T> usual;
+        private final Predicate<BeanProperty> appliesTo;
         private final Predicate<T> isWrittenWhole;
         private final String otherwise;
 
-        @SuppressWarnings("unchecked") // Jackson has chosen it for this type.
         Only(JsonSerializer<?> usual, Predicate<T> isWrittenWhole, String otherwise) {
+            this(usual, property -> true, isWrittenWhole, otherwise);
+        }
+
+        @SuppressWarnings("unchecked") // Jackson has chosen it for this type.
+        Only(
+                JsonSerializer<?> usual,
+                Predicate<BeanProperty> appliesTo,
+                Predicate<T> isWrittenWhole,
+                String otherwise) {
             this.usual = (JsonSerializer<T>) usual;
+            this.appliesTo = appliesTo;
             this.isWrittenWhole = isWrittenWhole;
             this.otherwise = otherwise;
         }
@@ -202,7 +213,9 @@ final class LossGuard extends BeanSerializerModifier {
         @Override
         public JsonSerializer<?> createContextual(SerializerProvider provider, BeanProperty property)
                 throws JsonMappingException {
-            return new Only<T>(provider.handleSecondaryContextualization(usual, property), isWrittenWhole, otherwise);
+            JsonSerializer<?> inContext = provider.handleSecondaryContextualization(usual, property);
+            if (property != null && !appliesTo.test(property)) return inContext;
+            return new Only<T>(inContext, appliesTo, isWrittenWhole, otherwise);
         }
 
         @Override

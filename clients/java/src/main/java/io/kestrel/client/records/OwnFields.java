@@ -1,6 +1,7 @@
 package io.kestrel.client.records;
 
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -33,6 +34,16 @@ final class OwnFields {
     static boolean isOfTheJdk(Class<?> type) {
         ClassLoader loader = type.getClassLoader();
         return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
+    }
+
+    /** What is declared as a {@code List} promises only its elements. A library's list also has a session or a locale, but hides it. */
+    static boolean isPromised(Field field, JavaType declared) {
+        if (Modifier.isPublic(field.getModifiers()) || declared.isTypeOrSubTypeOf(field.getDeclaringClass()))
+            return true;
+        for (int i = 0; i < declared.containedTypeCount(); i++) {
+            if (isPromised(field, declared.containedType(i))) return true;
+        }
+        return declared.getContentType() != null && isPromised(field, declared.getContentType());
     }
 
     /** The collections of a library keep their elements in fields of their own, and must not be refused for those. */

@@ -121,6 +121,16 @@ class WholeOrRefusedTest {
         }
     }
 
+    /** As the row of a database library is. */
+    @SuppressWarnings("serial")
+    public static final class Columns extends HashMap<String, Object> {
+        private final Locale locale = Locale.ROOT;
+
+        public Locale getLocale() {
+            return locale;
+        }
+    }
+
     sealed interface Payment {}
 
     record Cash() implements Payment {}
@@ -203,7 +213,10 @@ class WholeOrRefusedTest {
         record Listed(List<String> seats) {}
         isRefused(new Ordered(new Basket()), "Basket.promoCode");
         isRefused(new Listed(new Basket()), "Basket.promoCode");
-        isRefused(new Listed(new NamedRow("A")), "NamedRow.name");
+        record Seated(NamedRow row) {}
+        record Planned(Map<String, List<NamedRow>> rows) {}
+        isRefused(new Seated(new NamedRow("A")), "NamedRow.name");
+        isRefused(new Planned(Map.of("stalls", List.of(new NamedRow("A")))), "NamedRow.name");
         isRefused(new Noted(List.of(new Prices())), "Prices.currency");
         isRefused(new Noted(new Euros()), "Euros.currency");
         var defaults = new Properties();
@@ -212,6 +225,17 @@ class WholeOrRefusedTest {
 
         comesBack(new Listed(new Row(1, "A1", "A2")));
         assertThat(json(new Noted(defaults))).isEqualTo("{\"value\":{\"currency\":\"EUR\"}}");
+    }
+
+    @Test
+    void whatIsDeclaredAsAListOrAMapIsStoredByItsElements() {
+        record Found(List<String> seats, Map<String, Object> first, List<Map<String, Object>> all) {}
+        record Declared(Columns columns) {}
+        var columns = new Columns();
+        columns.put("seats", new NamedRow("A"));
+
+        comesBack(new Found(new NamedRow("A"), columns, List.of(columns)));
+        isRefused(new Declared(columns), "Columns.locale");
     }
 
     @Test
