@@ -24,3 +24,5 @@ connections, and any cluster is if it has all of them. Those look exactly like a
 
 **Cost.** A cluster that was restored without `--parent-dead` needs the id, or a list with no stale address. So does any cluster if most of a list is machines
 that are off. A running client whose cluster has been replaced at a minority of its voters' addresses gets Refused, with the reason, in place of Invalid.
+
+**Later.** This rule [refused healthy clusters, and was narrowed](list-with-no-id-refuses-a-healthy-cluster.md).

@@ -46,9 +46,9 @@ export class Unheard {
   /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
   doubtAbout(answering: string): string | undefined {
     const mayBeItsOwn = this.addresses.length <= this.#unplaced;
-    const doubtful = this.besideARehearsal
-      ? !mayBeItsOwn || this.addresses.length >= this.#held.length
-      : !mayBeItsOwn && this.#silent > this.#held.length;
+    // A silent address counts twice: a paused node is silent, while a stale address usually refuses.
+    const against = this.addresses.length + (mayBeItsOwn ? 0 : this.#silent);
+    const doubtful = this.besideARehearsal && against >= this.#held.length;
     if (this.addresses.length === 0 || !doubtful) return undefined;
     return (
       `there is no answer from ${this.addresses.join(", ")}, where the cluster ${answering} has no member, so ` +

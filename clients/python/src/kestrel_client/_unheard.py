@@ -38,10 +38,9 @@ class Unheard:
     def doubt_about(self, answering: str) -> str | None:
         """For a list with no id: why the cluster that answered cannot be taken for the one that is meant."""
         may_be_its_own = len(self.addresses) <= self._unplaced
-        if self.beside_a_rehearsal:
-            doubtful = not may_be_its_own or len(self.addresses) >= self._held
-        else:
-            doubtful = not may_be_its_own and self._silent > self._held
+        # A silent address counts twice: a paused node is silent, while a stale address usually refuses.
+        against = len(self.addresses) + (0 if may_be_its_own else self._silent)
+        doubtful = self.beside_a_rehearsal and against >= self._held
         if not self.addresses or not doubtful:
             return None
         return (

@@ -59,7 +59,8 @@ public record Unheard(List<String> addresses, int silent, int held, int unplaced
     /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
     public Optional<String> doubtAbout(ClusterId answering) {
         boolean mayBeItsOwn = addresses.size() <= unplaced;
-        boolean doubtful = besideARehearsal ? !mayBeItsOwn || addresses.size() >= held : !mayBeItsOwn && silent > held;
+        // A silent address counts twice: a paused node is silent, while a stale address usually refuses.
+        boolean doubtful = besideARehearsal && addresses.size() + (mayBeItsOwn ? 0 : silent) >= held;
         if (addresses.isEmpty() || !doubtful) return Optional.empty();
         return Optional.of(
                 "there is no answer from %s, where the cluster %s has no member, so another may be meant. If not, write %s@ before the addresses"

@@ -1,0 +1,27 @@
+"""Whether a list with no id may be taken for the cluster that answers at some of it. Each letter is an address."""
+
+import pytest
+
+from kestrel_client._proto.admin_pb2 import NodeStatus
+from kestrel_client._unheard import Unheard
+
+
+@pytest.mark.parametrize(
+    ("given", "voters", "silent", "rehearsal", "taken"),
+    [
+        ("abc", "a", "", True, False),
+        ("abc", "abx", "c", True, False),
+        ("abc", "abx", "", True, True),
+        ("abcr", "abc", "r", True, True),
+        ("abcrs", "ars", "bc", True, False),
+        ("ars", "abc", "rs", False, True),
+    ],
+)
+def test_the_cluster_that_answers(given: str, voters: str, silent: str, rehearsal: bool, taken: bool) -> None:
+    status = NodeStatus(node="a", history="h")
+    for voter in voters:
+        status.members.add(id=voter, grpc_address=voter, voter=True)
+    if rehearsal:
+        status.ancestors.add(same_cluster=False)
+
+    assert (Unheard(list(given), {"a": status}, list(silent)).doubt_about("h") is None) == taken

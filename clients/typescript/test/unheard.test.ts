@@ -1,0 +1,26 @@
+import { create } from "@bufbuild/protobuf";
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { NodeStatusSchema } from "../src/generated/kestrel/v1/admin_pb.js";
+import { Unheard } from "../src/unheard.js";
+
+// Each letter is an address.
+for (const [given, voters, silent, rehearsal, taken] of [
+  ["abc", "a", "", true, false],
+  ["abc", "abx", "c", true, false],
+  ["abc", "abx", "", true, true],
+  ["abcr", "abc", "r", true, true],
+  ["abcrs", "ars", "bc", true, false],
+  ["ars", "abc", "rs", false, true],
+] as const) {
+  test(`the list ${given} is ${taken ? "" : "not "}taken for ${voters} beside the silent [${silent}]`, () => {
+    const status = create(NodeStatusSchema, {
+      node: "a",
+      history: "h",
+      members: [...voters].map((id) => ({ id, grpcAddress: id, voter: true })),
+      ancestors: rehearsal ? [{ sameCluster: false }] : [],
+    });
+    const unheard = new Unheard([...given], new Map([["a", status]]), [...silent]);
+    assert.equal(unheard.doubtAbout("h") === undefined, taken);
+  });
+}
