@@ -16,4 +16,4 @@ Remembering which positions were refused, or exactly which were handed out, was 
 **Tests.** `afterAVouchOnlyThoseStopThatHaveSeenBeyondTheForkPoint` in every client, and each client's own test of stored positions.
 
 **Cost.** A client that starts with an outdated `history` refuses its callers' new positions too, also after a true vouch, until it is given the new one. A client that was
-in use across the vouch, or has no `history`, is not affected.
+in use across the vouch, or has no `history`, is not affected. [A later fix](given-history-refuses-its-own-positions.md) took most of this cost away.

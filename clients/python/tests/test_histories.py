@@ -190,8 +190,18 @@ def test_stored_positions_are_judged_in_the_history_that_the_client_was_given() 
     is_stopped(lambda: next(client.deliveries(after=3)))
     for after, history in [(2, None), (head, NEW), (3, NEW)]:
         assert next(client.deliveries(after=after, history=history)).through == head
-    is_stopped(lambda: next(client.deliveries(after=head)))
-    is_stopped(lambda: client.append(SALE, condition=[k.Clause(k.Query(), after=head)]))
+    stored = int(head)
+    is_stopped(lambda: next(client.deliveries(after=stored)))
+    is_stopped(lambda: client.append(SALE, condition=[k.Clause(k.Query(), after=stored)]))
+    is_stopped(lambda: client.read(after=stored, at_least=head))
+
+
+def test_a_client_that_was_given_an_earlier_history_takes_back_its_own_positions() -> None:
+    client = Played("a:1", {"a:1": forked(2, "EVERYONE")}, history=OLD)
+    head = client.read().head
+    assert next(client.deliveries(after=head)).through == head
+    last = client.append(SALE, condition=[k.Clause(k.Query(), after=head)]).last
+    assert client.read(after=head, at_least=last).head == last
 
 
 def test_a_client_that_was_idle_until_after_a_vouch_takes_positions_of_the_new_history() -> None:

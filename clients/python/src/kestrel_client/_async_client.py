@@ -49,8 +49,9 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
 
         See `Client.append`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack, follow_up)
-        return await self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
+        clauses = list(condition)
+        request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
+        return await self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses))
 
     async def decide(
         self,

@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import TypeVar
 
 from . import _wire
 from ._cluster import Cluster
 from ._errors import Conflict, Declined, Invalid, KeyReused, Refused, Unknown
-from ._model import Committed, Query, ReadResult
+from ._model import Clause, Committed, Query, ReadResult
 from ._proto import store_pb2 as pb
 from ._steps import Budget, Setback, Steps, refusal
 
@@ -15,18 +16,18 @@ AnswerT = TypeVar("AnswerT", pb.ReadResult, pb.KeyLookup)
 
 
 def settle(
-    cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget, *, own_positions: bool = False
+    cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget, given: Sequence[Clause] = ()
 ) -> Steps[Committed]:
     """Sends the very same request until it has a final answer.
 
-    With `own_positions` the client has itself seen those in its condition, so they hold in any history it moves to.
+    `given` is its condition, if that is a caller's. What the client has seen for itself holds wherever it moves.
     """
     method = "Store/Append" if isinstance(request, pb.Append) else "Store/Abandon"
     # Once an attempt may have reached the log, no refusal of a later one proves anything.
     in_doubt = False
     reason = "the call had no time left"
-    made_in = None if own_positions else cluster.pin.history_of_a_call()
-    furthest = max((clause.after for clause in request.condition), default=0) if isinstance(request, pb.Append) else 0
+    made_in = cluster.pin.history_of_a_call()
+    furthest = cluster.pin.furthest_stored(clause.after or 0 for clause in given)
     while budget.left() and not cluster.closed:
         address = None
         try:
@@ -64,7 +65,7 @@ def _attempt(
     match result.WhichOneof("answer"):
         case "committed":
             cluster.pin.see(result.committed.last, history, result.applied_term)
-            return _wire.committed(result.committed)
+            return replace(_wire.committed(result.committed), last=cluster.pin.hand_out(result.committed.last))
         case "conflict":
             broken = result.conflict.broken_clause
             cluster.pin.see(broken.position, history, result.applied_term)
@@ -108,9 +109,11 @@ def read(
 ) -> Steps[ReadResult]:
     mode = pb.Selection.BACKWARDS if backwards else pb.Selection.FORWARDS
     selection = pb.Selection(query=_wire.query(query), after=after, before=before, mode=mode, limit=limit)
-    result = yield from select(cluster, [selection], at_least, budget, furthest=max(after, at_least or 0))
+    furthest = cluster.pin.furthest_stored([after, at_least or 0])
+    result = yield from select(cluster, [selection], at_least, budget, furthest)
     matches = result.matches[0]
-    return ReadResult([_wire.stored(event) for event in matches.events], result.head, matches.truncated)
+    events = [_wire.stored(event) for event in matches.events]
+    return ReadResult(events, cluster.pin.hand_out(result.head), matches.truncated)
 
 
 def count(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:

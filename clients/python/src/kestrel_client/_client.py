@@ -53,8 +53,9 @@ class Client(BaseClient[grpc.Channel]):
         Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken, or if
         its timestamp would be later than `not_after`.
         """
-        request = _wire.append(events, map(_wire.clause, condition), limits, _wire.key(key), not_after, ack, follow_up)
-        return self._run(_calls.settle(self._cluster, request, self._budget(timeout)))
+        clauses = list(condition)
+        request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
+        return self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses))
 
     def decide(
         self,

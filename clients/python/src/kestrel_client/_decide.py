@@ -56,7 +56,7 @@ def decide(
             earlier = yield from _committed_in_spite_of(fault, cluster, own_key, budget)
             break
         try:
-            return (yield from _calls.settle(cluster, request, budget, own_positions=True))
+            return (yield from _calls.settle(cluster, request, budget))
         except Conflict:
             yield budget.pause()
         except KeyReused:

@@ -1,10 +1,17 @@
 """The history that a client's positions belong to, and how far it has seen."""
 
 import threading
+from collections.abc import Iterable
 
 from ._errors import Invalid
 from ._proto.admin_pb2 import Ancestor, NodeStatus
 from ._steps import Setback
+
+
+class _Later(int):
+    """A position that a client has handed out in a later history than it was given. An equal number need not be one."""
+
+    history: str
 
 
 class Pin:
@@ -61,6 +68,24 @@ class Pin:
         """The history to which a caller's positions belong, unless it names another."""
         with self._lock:
             return self._origin or self.history
+
+    def hand_out(self, position: int) -> int:
+        """Lets a position that this client has seen remember its history, where it would be taken for another's."""
+        with self._lock:
+            if self._origin is None or self.history is None:
+                return position
+            later = _Later(position)
+            later.history = self.history
+            return later
+
+    def history_of(self, position: int) -> str | None:
+        """For a subscription that does not say."""
+        return position.history if isinstance(position, _Later) else self.history_of_a_call()
+
+    def furthest_stored(self, given: Iterable[int]) -> int:
+        """The furthest of those that are not known to be of the pinned history."""
+        stored = (each for each in given if not (isinstance(each, _Later) and each.history == self.history))
+        return max(stored, default=0)
 
     def admit_call(self, made_in: str | None, furthest: int) -> str:
         """As `admit_reader`, for anything but a subscription.

@@ -28,7 +28,7 @@ class Subscription:
     def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None) -> None:
         self._cluster = cluster
         # The one that `_through` belongs to. None stands for the first that the client pins.
-        self._history = cluster.pin.history_of_a_call() if history is None else str(UUID(str(history)))
+        self._history = cluster.pin.history_of(after) if history is None else str(UUID(str(history)))
         self._query = _wire.query(query)
         self._start = after
         self._through = after

@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,11 +93,17 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     Position furthestGiven() {
-        return Stream.concat(
+        return route.pin.furthestStored(Stream.concat(
                         Stream.of(request.shared()), request.members().stream().map(Append::condition))
                 .flatMap(condition -> condition.clauses().stream())
-                .map(Clause::after)
-                .reduce(Position.START, BinaryOperator.maxBy(Position::compareTo));
+                .map(Clause::after));
+    }
+
+    @Override
+    void handOut(List<AppendResult> results) {
+        for (int i = 0; i < results.size(); i++) {
+            if (results.get(i) instanceof Committed committed) route.pin.handOut(committed.last());
+        }
     }
 
     @Override

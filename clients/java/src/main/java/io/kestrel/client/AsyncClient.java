@@ -105,7 +105,7 @@ public final class AsyncClient {
      * the client is closed, and fails if the subscription or the visitor does.
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
-        Subscription subscription = new Subscription(route, query, after, route.pin.historyOfACall(), visitor);
+        Subscription subscription = new Subscription(route, query, after, route.pin.historyOf(after), visitor);
         CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;
@@ -121,6 +121,10 @@ public final class AsyncClient {
 
     public Optional<UUID> history() {
         return Optional.ofNullable(route.history());
+    }
+
+    public Position positionIn(UUID history, Position position) {
+        return route.pin.positionIn(history, position);
     }
 
     public ClientStats stats() {

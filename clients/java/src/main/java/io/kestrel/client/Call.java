@@ -71,7 +71,10 @@ abstract class Call<T> extends Task {
     /** The furthest position that the answer proves to be committed. */
     abstract long reach(T value);
 
-    /** The furthest position that its caller has put into it. */
+    /** Shows {@link Pin#handOut} the positions from which a caller goes on. */
+    abstract void handOut(T value);
+
+    /** The furthest position that its caller has put into it, and may have stored. */
     abstract Position furthestGiven();
 
     /** Answers with the best that is known. */
@@ -111,6 +114,7 @@ abstract class Call<T> extends Task {
         }
         if (value == null) return false;
         route.succeeded(this, reach(value));
+        handOut(value);
         if (end()) answer(value);
         return true;
     }

@@ -159,6 +159,14 @@ public final class KestrelClient implements AutoCloseable {
         return route.pin.ancestors();
     }
 
+    /**
+     * An equal position that this client takes for one of its present {@link #history}, although it was {@linkplain
+     * Builder#history given} an earlier one. If you name any other history, this changes nothing.
+     */
+    public Position positionIn(UUID history, Position position) {
+        return async.positionIn(history, position);
+    }
+
     public ClientStats stats() {
         return async.stats();
     }

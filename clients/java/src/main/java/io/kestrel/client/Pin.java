@@ -1,13 +1,16 @@
 package io.kestrel.client;
 
+import com.google.common.collect.MapMaker;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,9 @@ final class Pin {
      * handed out the same number since says nothing about where the caller has it from.
      */
     private volatile @Nullable UUID origin;
+
+    /** The positions that are known to be of a later history than {@link #origin}. Weak keys are compared by identity. */
+    private final Map<Position, UUID> later = new MapMaker().weakKeys().makeMap();
 
     /** Set for good once the client has crossed a fork that only readers may cross. */
     private @Nullable Invalid afterALoss;
@@ -98,6 +104,33 @@ final class Pin {
         UUID pinned = history;
         UUID left = origin;
         return left != null ? left : pinned;
+    }
+
+    /** For a subscription that does not say. */
+    @Nullable
+    UUID historyOf(Position position) {
+        UUID known = later.get(position);
+        return known != null ? known : historyOfACall();
+    }
+
+    /** This very object, which is part of an answer, is of the pinned history. An equal one need not be. */
+    void handOut(Position position) {
+        UUID pinned = history;
+        if (origin != null && pinned != null) later.put(position, pinned);
+    }
+
+    Position positionIn(UUID named, Position position) {
+        if (!named.equals(history) || origin == null || isOrigin(named)) return position;
+        Position copy = new Position(position.value());
+        later.put(copy, named);
+        return copy;
+    }
+
+    /** The furthest of those that may be of {@link #origin}. */
+    Position furthestStored(Stream<Position> given) {
+        return given.filter(position -> !later.containsKey(position))
+                .max(Position::compareTo)
+                .orElse(Position.START);
     }
 
     /** Whether {@link #objectionToReader} can be asked yet. */

@@ -14,7 +14,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.List;
-import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
@@ -81,7 +81,12 @@ abstract class ReadCall<T> extends Call<T> {
 
         @Override
         Position furthestGiven() {
-            return furthestIn(read.selections(), read.consistency());
+            return furthestIn(route.pin, read.selections(), read.consistency());
+        }
+
+        @Override
+        void handOut(ReadResult result) {
+            route.pin.handOut(result.head());
         }
 
         @Override
@@ -131,7 +136,12 @@ abstract class ReadCall<T> extends Call<T> {
 
         @Override
         Position furthestGiven() {
-            return furthestIn(List.of(), wanted);
+            return furthestIn(route.pin, List.of(), wanted);
+        }
+
+        @Override
+        void handOut(KeyLookup found) {
+            route.pin.handOut(found.head());
         }
 
         @Override
@@ -148,9 +158,10 @@ abstract class ReadCall<T> extends Call<T> {
         return call;
     }
 
-    static Position furthestIn(List<Selection> selections, Consistency consistency) {
+    static Position furthestIn(Pin pin, List<Selection> selections, Consistency consistency) {
         Position wanted = consistency instanceof Consistency.AtLeast atLeast ? atLeast.position() : Position.START;
-        return selections.stream().map(Selection::after).reduce(wanted, BinaryOperator.maxBy(Position::compareTo));
+        return pin.furthestStored(
+                Stream.concat(Stream.of(wanted), selections.stream().map(Selection::after)));
     }
 
     /** Whether a node may have to walk the index for it. */

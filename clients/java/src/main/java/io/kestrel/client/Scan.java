@@ -101,7 +101,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         Source(Route route, Selection selection, Consistency consistency) {
             this.route = route;
             this.madeIn = route.pin.historyOfACall();
-            this.furthestGiven = ReadCall.furthestIn(List.of(selection), consistency);
+            this.furthestGiven = ReadCall.furthestIn(route.pin, List.of(selection), consistency);
             this.rest = selection;
             this.consistency = consistency;
         }
@@ -121,6 +121,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         @Override
         public Matches decode(EventPage message, byte[] bytes, int length) throws IOException {
             Position fixed = Objects.requireNonNullElse(head, message.reach());
+            if (head == null) route.pin.handOut(fixed);
             head = fixed;
             route.see(fixed.value(), AppliedTerm.in(bytes, length));
             Matches matches = message.matches();

@@ -47,7 +47,7 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
-        this(route, query, after, route.pin.historyOfACall(), null);
+        this(route, query, after, route.pin.historyOf(after), null);
     }
 
     /**

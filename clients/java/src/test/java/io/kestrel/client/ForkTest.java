@@ -196,6 +196,30 @@ class ForkTest {
     }
 
     @Test
+    void aClientThatWasGivenAnEarlierHistoryTakesBackItsOwnPositionsButNoEqualOnes() {
+        cluster.fork(3, Followers.EVERYONE);
+        sell();
+        KestrelClient client = connectTo(old);
+        Position head = client.read(Read.of()).head();
+        Position stored = Position.of(head.value());
+
+        isStopped(client.append(sale().onlyIf(Clause.noneAfter(Query.ALL, stored))));
+        isStopped(() -> client.read(Read.of(
+                Selection.events(Query.ALL).after(head),
+                Selection.events(Query.ALL).after(stored))));
+        assertThat(client.append(sale().onlyIf(Clause.noneAfter(Query.ALL, head))))
+                .isInstanceOfSatisfying(
+                        Committed.class,
+                        sold -> assertThat(client.append(sale().onlyIf(Clause.noneAfter(Query.ALL, sold.last()))))
+                                .isInstanceOf(Committed.class));
+        assertThat(takeThrough(client.subscribe(Query.ALL, head), 6)).isEqualTo(2);
+        assertThat(takeThrough(client.subscribe(Query.ALL, client.positionIn(cluster.history, stored)), 6))
+                .isEqualTo(2);
+        isStopped(() -> takeThrough(client.subscribe(Query.ALL, stored), 6));
+        isStopped(client.append(sale().onlyIf(Clause.noneAfter(Query.ALL, client.positionIn(old, stored)))));
+    }
+
+    @Test
     void aNodeThatHasNotHeardOfTheVouchIsPassedOver() {
         KestrelClient client = cluster.connectAt(0);
         client.count(Query.ALL);

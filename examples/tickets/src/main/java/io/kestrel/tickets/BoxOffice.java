@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -219,10 +220,10 @@ public final class BoxOffice {
      * @param forbidden every step but the ones that this may follow
      */
     private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events, List<String> forbidden) {
-        if (isOfThisHistory(booking)) return appendStep(booking, events, forbidden);
+        if (isOfThisHistory(booking)) return appendStep(booking, booking.history(), events, forbidden);
         return hasSurvived(booking)
                 .thenCompose(survived -> survived
-                        ? appendStep(booking, events, forbidden)
+                        ? appendStep(booking, client.history().orElseThrow(), events, forbidden)
                         : CompletableFuture.<AppendResult>completedFuture(OF_ANOTHER_HISTORY))
                 .exceptionally(BoxOffice::unsent);
     }
@@ -251,7 +252,7 @@ public final class BoxOffice {
         // No disk can prove the last commits before a power cut, so the events themselves must.
         Selection inItsPlace = Selection.events(TicketEvents.stepsOn(
                         TicketEvents.showTag(booking.order().show())))
-                .after(booking.before())
+                .after(client.positionIn(client.history().orElseThrow(), booking.before()))
                 .before(Position.of(booking.at().value() + 1));
         return client.read(Read.of(inItsPlace))
                 .thenApply(found -> isAStepOf(booking.order(), found.first().events()));
@@ -264,7 +265,9 @@ public final class BoxOffice {
                 .allMatch(i -> step.get(i).sameAs(found.get(i).event()));
     }
 
-    private CompletableFuture<AppendResult> appendStep(Booking booking, List<Event> events, List<String> forbidden) {
+    /** @param history one that has the booking */
+    private CompletableFuture<AppendResult> appendStep(
+            Booking booking, UUID history, List<Event> events, List<String> forbidden) {
         Order order = booking.order();
         Query.Item[] seats = new Query.Item[order.seats().size()];
         for (int i = 0; i < seats.length; i++)
@@ -272,8 +275,8 @@ public final class BoxOffice {
         String key = order.key() == null
                 ? newKey()
                 : order.key() + '/' + events.get(0).type();
-        return client.append(
-                new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), booking.before())), key, false));
+        Position before = client.positionIn(history, booking.before());
+        return client.append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
     }
 
     private static AppendResult unsent(Throwable failedRead) {

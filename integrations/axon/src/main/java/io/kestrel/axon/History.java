@@ -57,7 +57,9 @@ final class History implements Pages {
         for (StoredEvent event : events) entries.add(translation.toAxon(event));
 
         if (result.first().truncated()) {
-            rest = rest.after(events.getLast().position()).before(Position.of(head.value() + 1));
+            rest = rest.after(
+                            translation.ownPosition(events.getLast().position().value()))
+                    .before(Position.of(head.value() + 1));
             return new Page(entries, false);
         }
         ConsistencyMarker marker = new GlobalIndexConsistencyMarker(head.value());

@@ -146,9 +146,10 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     private CompletableFuture<Position> lastBefore(Instant moment, long low, long high) {
         if (low >= high) return CompletableFuture.completedFuture(Position.of(high));
         long middle = low + (high - low) / 2;
-        Read next = Read.of(
-                        Selection.events(Query.ALL).after(Position.of(middle)).limit(1))
-                .with(Consistency.atLeast(Position.of(high)));
+        Read next = Read.of(Selection.events(Query.ALL)
+                        .after(translation.ownPosition(middle))
+                        .limit(1))
+                .with(Consistency.atLeast(translation.ownPosition(high)));
         return client.read(next).thenCompose(result -> {
             StoredEvent event = result.first().events().getFirst();
             return event.timestamp().isBefore(moment)

@@ -6,7 +6,6 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
-import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +53,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
         long after = Math.max(0, GlobalIndexConsistencyMarker.position(marker));
         this.clauses = marker.equals(ConsistencyMarker.INFINITY)
                 ? List.of()
-                : List.of(Clause.noneAfter(Translation.query(condition.criteria()), Position.of(after)));
+                : List.of(Clause.noneAfter(Translation.query(condition.criteria()), translation.ownPosition(after)));
     }
 
     void dependOn(History read) {

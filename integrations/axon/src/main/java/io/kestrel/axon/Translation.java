@@ -88,6 +88,15 @@ final class Translation {
         return new KestrelTrackingToken(client.history().orElseThrow(), lastSeen.value(), ancestry, null);
     }
 
+    /** For a number that has come from this client's answers, and not from storage. */
+    Position ownPosition(long value) {
+        Position position = Position.of(value);
+        if (position.isAfter(client.lastSeen())) return position;
+        return client.history()
+                .map(history -> client.positionIn(history, position))
+                .orElse(position);
+    }
+
     /** May block. Throws unless the token's reader may carry on in the history that a node has answered from. */
     void requireValid(KestrelTrackingToken token) {
         UUID history = client.history().orElseThrow();

@@ -58,7 +58,12 @@ final class Monitor {
             found = "The database cannot be read: " + Failures.describe(e);
         }
         try {
-            Selection next = Selection.events(watched).after(position()).limit(1);
+            // The view judges the history of its checkpoints for itself.
+            Position position = position();
+            Position after = client.history()
+                    .map(history -> client.positionIn(history, position))
+                    .orElse(position);
+            Selection next = Selection.events(watched).after(after).limit(1);
             ReadResult result = client.read(Read.of(next));
             List<StoredEvent> due = result.first().events();
             log = new Log(result.head(), due.isEmpty() ? null : due.get(0).timestampMillis(), System.nanoTime());

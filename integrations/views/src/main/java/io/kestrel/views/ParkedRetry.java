@@ -124,11 +124,11 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
     }
 
     private StoredEvent read(UUID history, Position position) {
-        Selection one = Selection.events(view.query()).startingAt(position).before(Position.of(position.value() + 1));
-        StoredEvent event = fromKestrel(() -> client.read(Read.of(one).with(Consistency.atLeast(position)))
-                .first()
-                .events()
-                .get(0));
+        Position after = client.positionIn(history, Position.of(position.value() - 1));
+        Consistency reached = Consistency.atLeast(client.positionIn(history, position));
+        Selection one = Selection.events(view.query()).after(after).before(Position.of(position.value() + 1));
+        StoredEvent event = fromKestrel(
+                () -> client.read(Read.of(one).with(reached)).first().events().get(0));
         if (!history.equals(history())) throw new BlockedException("the cluster has begun a new history");
         return event;
     }

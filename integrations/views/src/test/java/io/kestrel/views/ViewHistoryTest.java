@@ -21,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -34,15 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ViewHistoryTest {
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
     private final Set<String> poison = ConcurrentHashMap.newKeySet();
-    private final View seats = View.named("seats", Query.ofTypes("SeatSold"))
-            .table("seats", "sale VARCHAR")
-            .partitionedBy("seat:", 2)
-            .onFailure(ViewFixture.QUICK_STOP)
-            .onEvent((event, sql) -> {
-                String sale = event.tagValue("seat:") + event.position();
-                if (poison.contains(sale)) throw new IllegalStateException("cannot apply " + sale);
-                sql.update("INSERT INTO {seats} VALUES (?)", sale);
-            });
+    private final View seats = seats(ViewFixture.QUICK_STOP);
 
     @TempDir
     Path folder;
@@ -68,15 +62,7 @@ class ViewHistoryTest {
         closed.close();
         List<String> before = historiesIn(up);
 
-        // A stored checkpoint crosses a vouch only if the survivors' disks prove it committed.
-        List<LocalNode> survivors = cluster.nodes().allBut(cluster.nodes().node("n3"));
-        for (LocalNode node : survivors) node.await("the sales", status -> !sold.isAfter(status.head()));
-        cluster.nodes().killAllAndLoseSeals();
-        survivors.forEach(LocalNode::start);
-        for (LocalNode node : survivors) node.await("to answer", _ -> true);
-        for (LocalNode node : survivors)
-            kestrel("member", "vouch", "--connect", node.spec().grpc());
-        survivors.forEach(LocalNode::awaitReady);
+        cutThePowerAndVouch(sold);
         Position last = sell("D", "A");
 
         awaitRows(running, up, last, "A1", "A4", "D2", "D3");
@@ -107,6 +93,30 @@ class ViewHistoryTest {
         eventually()
                 .until(() -> running.status().state() == State.LIVE
                         && running.status().position().equals(last));
+    }
+
+    @Test
+    void aClientThatWasGivenTheEarlierHistoryRetriesAParkedEventOfTheLaterOne() throws Exception {
+        startCluster(3);
+        Position sold = sell("A");
+        UUID earlier =
+                Objects.requireNonNull(closedAfterwards(newClient()).status().history());
+        cutThePowerAndVouch(sold);
+        poison.add("D3");
+        Position last = sell("A", "D");
+        KestrelClient client =
+                closedAfterwards(KestrelClient.builder(cluster.nodes().grpcAddresses())
+                        .timeout(PATIENCE)
+                        .history(earlier)
+                        .build());
+        TestDatabase database = database("views");
+        RunningView running = closedAfterwards(seats(FailurePolicy.park()).start(client, database.pool()));
+        awaitRows(running, database, last, "A1", "A2");
+
+        poison.clear();
+
+        assertThat(running.retryParked()).isEqualTo(1);
+        awaitRows(running, database, last, "A1", "A2", "D3");
     }
 
     @Test
@@ -198,6 +208,30 @@ class ViewHistoryTest {
         StringWriter said = new StringWriter();
         PrintWriter to = new PrintWriter(said, true);
         assertThat(Main.run(to, to, words)).as(said::toString).isZero();
+    }
+
+    private void cutThePowerAndVouch(Position sold) {
+        // A stored checkpoint crosses a vouch only if the survivors' disks prove it committed.
+        List<LocalNode> survivors = cluster.nodes().allBut(cluster.nodes().node("n3"));
+        for (LocalNode node : survivors) node.await("the sales", status -> !sold.isAfter(status.head()));
+        cluster.nodes().killAllAndLoseSeals();
+        survivors.forEach(LocalNode::start);
+        for (LocalNode node : survivors) node.await("to answer", _ -> true);
+        for (LocalNode node : survivors)
+            kestrel("member", "vouch", "--connect", node.spec().grpc());
+        survivors.forEach(LocalNode::awaitReady);
+    }
+
+    private View seats(FailurePolicy policy) {
+        return View.named("seats", Query.ofTypes("SeatSold"))
+                .table("seats", "sale VARCHAR")
+                .partitionedBy("seat:", 2)
+                .onFailure(policy)
+                .onEvent((event, sql) -> {
+                    String sale = event.tagValue("seat:") + event.position();
+                    if (poison.contains(sale)) throw new IllegalStateException("cannot apply " + sale);
+                    sql.update("INSERT INTO {seats} VALUES (?)", sale);
+                });
     }
 
     private Position sell(String... seats) {
