@@ -29,11 +29,6 @@ the append runs out of time or the rules change. And the charge came before the 
 
 Such an append must count its balances within one deadline, since a resend begins them again.
 
-## Still open
+## Later
 
-With three rules it is still refused, with the remedy. `gate-most-tags-under-three-rules` shows that. Smaller balances
-would only move the line again: 100,000 rules may cover one tag, so no heap holds every legal append.
-
-Invalid would be a wrong answer. Clients take "too large" to hold for every copy of a request, but this depends on the
-rules and on the leader's heap, so an earlier copy that is still under way may commit. What is left is a documented limit
-on tags times rules, which would lower a size, or a new kind of Invalid in every client. Neither was tried.
+With three rules it was still refused, until balances were judged in pieces. `ManyBalancesTest` now has three.
