@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the archive that a history may write. A plain vouch keeps the whole log, so its history carries the earlier one's archive
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param lineage null if the history has no ancestor
  */
 record Succession(UUID history, @Nullable Lineage lineage) {
+    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
     /** Whether only plain vouches lead here from that history. */
     boolean carriesOn(UUID ancestor) {
         return lineage != null && lineage.carriesOn(ancestor, ChainHead.EMPTY);
@@ -35,7 +39,11 @@ record Succession(UUID history, @Nullable Lineage lineage) {
                 throw lostByTheVouch(found.history(), end);
         }
         Archive own = Archive.toExtend(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
-        if (lineage != null) own.mendLineage(lineage.toBytes());
+        try {
+            if (lineage != null) own.mendLineage(lineage.toBytes());
+        } catch (IOException failure) {
+            LOG.warn("The archive's list of histories cannot be checked. Uploads go on. {}", failure.getMessage());
+        }
         return own;
     }
 
