@@ -21,6 +21,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A position with no history passes for one of the present (open)](bugs/bare-position-of-a-lost-history.md)
 - [`BoxOffice` refused every earlier booking after a true vouch](bugs/box-office-refuses-bookings-after-a-vouch.md)
 - [A changed term in a copied segment spread, before format 4](bugs/changed-term-in-a-copied-segment-spreads.md)
+- [A checkpoint was skipped if other work on the folder was under way](bugs/checkpoint-is-skipped-behind-other-work.md)
 - [WRONG8. One voter's wrong index sold a seat twice](bugs/commits-rested-on-one-index.md)
 - [Three recipes of the consumers' guide lost work (LOSS9, LOSS4, WRONG7)](bugs/consumer-guide-loses-work.md)
 - [Idle consumers' queries killed small nodes (CRASH3)](bugs/consumers-queries-fill-the-heap.md)
@@ -30,9 +31,12 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A seal of an earlier release let an outgrown disk lead alone](bugs/earlier-seal-elects-an-outgrown-disk.md)
 - [An early `member adopt` blessed every later snapshot](bugs/early-adoption-blesses-later-snapshots.md)
 - [After a false vouch, a client's old `after` sold a seat twice](bugs/false-vouch-lets-an-old-after-pass.md)
+- [Turning the archive on without seals waited for ever](bugs/first-start-with-an-archive-waits.md)
 - [CRASH1 and CRASH3. One follow-up under many rules killed every leader, for good](bugs/follow-ups-under-rules-kill-every-leader.md)
+- [After a true vouch, a client with `history` refused its own positions](bugs/given-history-refuses-its-own-positions.md)
 - [The guide's checkout sold a seat twice](bugs/guides-checkout-sells-a-seat-twice.md)
 - [A late copy of a delete wiped the new consumer (LOSS9)](bugs/late-copy-of-a-consumer-call.md)
+- [An address list with no id refused the only cluster there was](bugs/list-with-no-id-refuses-a-healthy-cluster.md)
 - [A lost checkpoint was refused at first, and accepted on a retry](bugs/lost-checkpoint-passes-on-a-retry.md)
 - [CRASH4. One writer froze everyone else's calls or holds](bugs/one-writer-holds-up-the-others.md)
 - [One append's order keys killed leaders and small replicas (CRASH2)](bugs/order-keys-fill-the-heap.md)
@@ -40,6 +44,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A pause of four seconds sent new clients to a restore drill](bugs/pause-sends-new-clients-to-a-drill.md)
 - [A replica that missed a vouch kept a promoted cluster from being founded](bugs/promoted-replica-that-missed-a-vouch.md)
 - [Java's client stored a record in part](bugs/record-loses-a-collections-field.md)
+- [A record with a library's list or map was refused](bugs/record-with-a-librarys-list-is-refused.md)
 - [A reader of the Kafka relay dropped new sales after a restore](bugs/relay-reader-drops-sales-after-a-restore.md)
 - [The Kafka relay never finished a large append, and lost records beside a bad one](bugs/relay-sends-an-append-one-record-at-a-time.md)
 - [The Kafka relay stood still for five minutes after Kafka was back](bugs/relay-stands-still-after-kafka-is-back.md)
