@@ -401,11 +401,11 @@ public final class Call {
     }
 
     /**
-     * Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. It is for clients that move
+     * Runs {@code onOpen} once the node has reached {@code after}, then delivers until it throws. Many clients move
      * to another node only when their stream ends, so it throws too if this node has lost the cluster.
      */
     public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
-        subscribe(query, after, onOpen, sink.andThen(new StallWatch(admission.contact(), after)), null);
+        subscribe(query, after, onOpen, sink, null);
     }
 
     /** @param liveSink never blocks, so the node's own thread may give it new events. The two are never called at once. */
@@ -428,10 +428,12 @@ public final class Call {
             ended.thenRun(subscription::close);
             onOpen.run();
             if (liveSink != null) subscription.offerTo(paced(liveSink, slot));
+            var stall = new StallWatch(admission.contact(), after);
             while (true) {
                 Delivery delivery = subscription.next(slot);
                 permit.require();
                 sink.accept(delivery);
+                stall.accept(delivery);
                 awaitWritable();
                 slot.sent();
             }
