@@ -9,10 +9,13 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
+import io.kestrel.node.api.DryRun;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,12 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
+    public CompletableFuture<List<String>> keys(
+            String family, String start, int limit, Consistency consistency, Caller caller) {
+        return current.get().keys(family, start, limit, consistency, caller);
+    }
+
+    @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return current.get().rules(afterName, consistency, caller);
     }
@@ -63,6 +73,22 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public @Nullable IndexAccess index() {
         return current.get().index();
+    }
+
+    @Override
+    public CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller) {
+        return current.get().dryRun(append, receiptHolds, caller);
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> rulesThat(
+            Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller) {
+        return current.get().rulesThat(test, names, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<RuleViolations> checkRuleOnCountedTags(Rule rule, String afterTag, Caller caller) {
+        return current.get().checkRuleOnCountedTags(rule, afterTag, caller);
     }
 
     @Override

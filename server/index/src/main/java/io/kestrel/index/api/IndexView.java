@@ -71,6 +71,13 @@ public interface IndexView {
     KeyState lookUp(byte[] utf8, int offset, int length);
 
     /**
+     * Some of the keys that begin with {@code family + start}. They may be newer than this view.
+     *
+     * @param family one of a few constants, since each costs memory
+     */
+    List<String> keys(String family, String start, int limit);
+
+    /**
      * The first rows of the table whose keys lie in {@code [from, before)}, compared as unsigned bytes. It stops at the limit, or
      * after about a megabyte, so only an empty list shows the end. A row may be newer than this view.
      */

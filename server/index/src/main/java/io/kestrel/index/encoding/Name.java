@@ -55,6 +55,18 @@ public final class Name {
         return length + 1;
     }
 
+    /** For a key that is no UUID, or the start of one. */
+    public static Name textKey(String key) {
+        byte[] text = key.getBytes(StandardCharsets.UTF_8);
+        byte[] name = new byte[text.length + 1];
+        spell(TEXT_KEY, text, 0, text.length, name, 0);
+        return new Name(name);
+    }
+
+    public boolean isStartOf(byte[] name) {
+        return Arrays.equals(bytes, 0, bytes.length, name, 0, Math.min(bytes.length, name.length));
+    }
+
     public boolean sameAs(Name other) {
         return hash == other.hash && Arrays.equals(bytes, other.bytes);
     }

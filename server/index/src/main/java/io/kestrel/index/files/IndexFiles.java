@@ -213,6 +213,16 @@ public final class IndexFiles {
         });
     }
 
+    public List<byte[]> keysStartingWith(Name prefix, int limit) {
+        beginRead();
+        return database.scan(prefix.bytes, Cache.FILL, keys -> {
+            List<byte[]> names = new ArrayList<>();
+            for (; names.size() < limit && keys.key() instanceof byte[] name && prefix.isStartOf(name); keys.next())
+                names.add(name);
+            return names;
+        });
+    }
+
     /** Shows stored tails in order until the visitor says no. Returns the next term, or no bytes if there is none. */
     public byte[] scanTails(byte[] first, BiPredicate<byte[], byte[]> visitor) {
         return database.scan(first, Cache.SPARE, terms -> {

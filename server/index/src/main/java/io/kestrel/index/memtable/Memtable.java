@@ -37,6 +37,7 @@ public final class Memtable {
 
     public final NameTable terms;
     public final NameTable keys;
+    public final KeysInOrder keysInOrder = new KeysInOrder(this);
     public final RowChanges rows = new RowChanges();
 
     private final PostingLists postings;

@@ -8,16 +8,20 @@ import io.kestrel.index.api.KeyState;
 import io.kestrel.index.api.Row;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
+import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.keys.KeyFilter;
+import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.tags.TagSummaries;
 import io.kestrel.model.Int128;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +159,23 @@ public record LayeredView(
         memory.requireUsable();
         KeyState state = KeySearch.find(utf8, offset, length, memory.layers(), keyFilter, files);
         return state instanceof KeyRange range && range.last() > head() ? null : state;
+    }
+
+    @Override
+    public List<String> keys(String family, String start, int limit) {
+        memory.requireUsable();
+        Layers layers = memory.layers();
+        List<byte[]> names = new ArrayList<>();
+        for (int i = 0; i < layers.memtables().size(); i++) {
+            if (layers.endOf(i) > layers.flushedThrough())
+                names.addAll(layers.memtables().get(i).keysInOrder.find(family, start, limit));
+        }
+        names.addAll(files.keysStartingWith(Name.textKey(family + start), limit));
+        return names.stream()
+                .map(name -> new String(name, 1, name.length - 1, StandardCharsets.UTF_8))
+                .distinct()
+                .limit(limit)
+                .toList();
     }
 
     @Override

@@ -10,7 +10,9 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.sample.CallSampler;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +55,34 @@ public interface EventStore {
 
     CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller);
 
+    /** Some of the used keys that begin with {@code family + start}, where the family is one of a few constants. */
+    default CompletableFuture<List<String>> keys(
+            String family, String start, int limit, Consistency consistency, Caller caller) {
+        throw new UnsupportedOperationException();
+    }
+
     /** The rules whose names come after {@code afterName}, as many as fit in one answer. */
     CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller);
 
     /** The rules that cover any of these tags, in no order. The list is truncated if they do so more than {@code mostCoverings} times. */
     CompletableFuture<RuleList> rulesCovering(
             Set<String> tags, int mostCoverings, Consistency consistency, Caller caller);
+
+    /** Those of the names whose rules are in force, and pass the test. */
+    default CompletableFuture<Set<String>> rulesThat(
+            Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** As {@link Administration#checkRule}, but it neither counts nor names a tag that has no event of the rule's types. */
+    default CompletableFuture<RuleViolations> checkRuleOnCountedTags(Rule rule, String afterTag, Caller caller) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Judges one append as of a fresh head, and changes nothing. */
+    default CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller) {
+        throw new UnsupportedOperationException();
+    }
 
     /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
     CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);

@@ -22,6 +22,12 @@ public final class LoggedFollowUps {
     private long first = 1;
     private long last;
 
+    /** For a node that need not lead. */
+    public LoggedFollowUps(AppliedLog applied) {
+        this.applied = applied;
+        this.logHasAny = true;
+    }
+
     public LoggedFollowUps(AppliedLog applied, FollowUpStep ofEpoch) {
         this.applied = applied;
         this.logHasAny = !ofEpoch.isLoaded() || ofEpoch.totals().scheduled() > 0;

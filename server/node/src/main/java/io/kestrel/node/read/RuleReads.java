@@ -2,6 +2,7 @@ package io.kestrel.node.read;
 
 import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
@@ -14,16 +15,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about rules, each answered a page at a time from one view of the index. */
-final class RuleReads {
+public final class RuleReads {
     private static final int PAGE_CHARS = 256 << 10;
     private static final int RULES_A_PAGE = 2000;
     /** Each page reads through the memtables, so it should not be small. */
     private static final int TAGS_A_PAGE = Math.clamp(Runtime.getRuntime().maxMemory() >> 16, 500, 50_000);
 
+    private static final int STEPS_A_TAG = 64;
     private static final long PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private RuleReads() {}
@@ -52,8 +56,41 @@ final class RuleReads {
         return new RuleList(head, List.copyOf(found.values()), false);
     }
 
+    public static Set<String> that(Predicate<Rule> test, Set<String> names, IndexView view) {
+        return names.stream()
+                .filter(name -> view.end().rules().named(name) instanceof Rule rule && test.test(rule))
+                .collect(Collectors.toSet());
+    }
+
     static RuleViolations check(IndexView view, Rule rule, String afterTag) {
         List<String> tags = rule.isPrefix() ? view.tags(rule.tag(), afterTag, TAGS_A_PAGE) : List.of(rule.tag());
+        return check(view, rule, tags, tags.size() == TAGS_A_PAGE);
+    }
+
+    /** A page can end only at a tag that has events of the rule's types, so it passes over any number of others. */
+    public static RuleViolations checkCountedTags(IndexView view, Rule rule, String afterTag) {
+        if (!rule.isPrefix()) return check(view, rule, afterTag);
+        for (String passed = afterTag; ; ) {
+            List<String> tags = view.tags(rule.tag(), passed, TAGS_A_PAGE);
+            List<String> counted = new ArrayList<>();
+            long endNanos = System.nanoTime() + PAGE_NANOS;
+            for (String tag : tags) {
+                TimeLimit.spend(STEPS_A_TAG);
+                if (view.count(Query.of(countedOn(tag, rule)), 0, view.head()) > 0) counted.add(tag);
+                if (!counted.isEmpty() && System.nanoTime() - endNanos > 0) return check(view, rule, counted, true);
+            }
+            boolean isLast = tags.size() < TAGS_A_PAGE;
+            if (isLast || !counted.isEmpty()) return check(view, rule, counted, !isLast);
+            passed = tags.getLast();
+        }
+    }
+
+    private static Query.Item countedOn(String tag, Rule rule) {
+        return new Query.Item(
+                Stream.concat(rule.taken().stream(), rule.returned().stream()).toList(), List.of(tag));
+    }
+
+    private static RuleViolations check(IndexView view, Rule rule, List<String> tags, boolean moreMayFollow) {
         List<RuleViolations.Violation> violations = new ArrayList<>();
         long endNanos = System.nanoTime() + PAGE_NANOS;
         int checked = 0;
@@ -66,7 +103,7 @@ final class RuleReads {
             }
             if (System.nanoTime() - endNanos > 0) break;
         }
-        boolean more = checked < tags.size() || tags.size() == TAGS_A_PAGE;
+        boolean more = checked < tags.size() || moreMayFollow;
         return new RuleViolations(Position.of(view.head()), violations, checked, more ? tags.get(checked - 1) : "");
     }
 
@@ -80,8 +117,7 @@ final class RuleReads {
         AmountSum returned =
                 rule.returned().isEmpty() ? AmountSum.ZERO : view.sum(tag, rule.returned(), 0, view.head());
         long balance = taken.total().minus(returned.total()).saturated();
-        var counted = new Query.Item(
-                Stream.concat(rule.taken().stream(), rule.returned().stream()).toList(), List.of(tag));
+        Query.Item counted = countedOn(tag, rule);
         long missing = view.count(Query.of(counted), 0, view.head()) - taken.events() - returned.events();
         if (missing == 0 && rule.isInRange(balance)) return null;
         List<Position> named = new ArrayList<>();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,12 @@ public final class CallSampler {
     private CompletableFuture<TopReport> report = new CompletableFuture<>();
 
     /** Samples for one period, which it shares with whoever else asks during that. */
-    public synchronized CompletableFuture<TopReport> measure(String node) {
+    public CompletableFuture<TopReport> measure(String node) {
+        return measure(node, CompletableFuture.delayedExecutor(PERIOD.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /** @param atTheEnd runs its task when the period is over */
+    public synchronized CompletableFuture<TopReport> measure(String node, Executor atTheEnd) {
         if (sample != null) return report;
         var begun = new CallSample(() -> ThreadLocalRandom.current().nextLong());
         long beganNanos = System.nanoTime();
@@ -31,7 +37,7 @@ public final class CallSampler {
                     sample = null;
                     return begun.report(node, Duration.ofNanos(System.nanoTime() - beganNanos));
                 },
-                CompletableFuture.delayedExecutor(PERIOD.toNanos(), TimeUnit.NANOSECONDS));
+                atTheEnd);
         return report;
     }
 
