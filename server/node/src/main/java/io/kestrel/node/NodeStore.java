@@ -11,17 +11,22 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
+import io.kestrel.model.RuleViolations;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
+import io.kestrel.node.api.DryRun;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.node.commit.Appends;
+import io.kestrel.node.commit.DryRuns;
 import io.kestrel.node.read.Reads;
+import io.kestrel.node.read.RuleReads;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.sample.CallSampler;
 import io.kestrel.node.watch.CallCounters;
@@ -30,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the part of the node that answers it. */
@@ -73,6 +79,31 @@ record NodeStore(
     public CompletableFuture<RuleList> rulesCovering(
             Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
         return reads.rulesCovering(tags, mostCoverings, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller) {
+        return traffic.read(reads.inPool(
+                Consistency.FRESH,
+                caller,
+                view -> DryRuns.of(append, receiptHolds, view, report.state().applied(), caller.charge())));
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> rulesThat(
+            Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller) {
+        return reads.inPool(consistency, caller, view -> RuleReads.that(test, names, view));
+    }
+
+    @Override
+    public CompletableFuture<RuleViolations> checkRuleOnCountedTags(Rule rule, String afterTag, Caller caller) {
+        return reads.inPool(Consistency.FRESH, caller, view -> RuleReads.checkCountedTags(view, rule, afterTag));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> keys(
+            String family, String start, int limit, Consistency consistency, Caller caller) {
+        return reads.inPool(consistency, caller, view -> view.keys(family, start, limit));
     }
 
     @Override
