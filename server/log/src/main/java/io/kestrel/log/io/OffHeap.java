@@ -32,7 +32,7 @@ public final class OffHeap {
 
     /** Copies what remains of the buffer, and leaves its position alone. */
     public static byte[] toHeap(ByteBuffer buffer) {
-        byte[] bytes = new byte[buffer.remaining()];
+        byte[] bytes = LargeCopies.allocate(buffer.remaining());
         buffer.get(buffer.position(), bytes);
         return bytes;
     }

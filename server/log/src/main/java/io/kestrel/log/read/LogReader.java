@@ -10,6 +10,7 @@ import io.kestrel.log.batch.StoredUnit;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.io.LargeCopies;
 import io.kestrel.log.io.Quarantine;
 import io.kestrel.log.segment.DamageList;
 import io.kestrel.log.segment.LogRecord;
@@ -255,7 +256,7 @@ public final class LogReader {
         RecordHeader header = headerAt(records, offset, index);
         if (header == null || !isAsWritten(header, offsets)) return null;
         if (header.payloadBytes() > MAX_UNCHECKED_BYTES && header.recordBytes() > records.size() - offset) return null;
-        byte[] payload = new byte[header.payloadBytes()];
+        byte[] payload = LargeCopies.allocate(header.payloadBytes());
         int read = records.read((long) offset + header.headerBytes(), payload, 0);
         LogRecord record = read < payload.length ? null : LogRecord.verified(header, payload);
         return record != null && hasItsPayload(record) ? record : null;

@@ -5,6 +5,7 @@ import io.kestrel.log.compress.CompressedFile;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.log.compress.HeaderRecovery;
 import io.kestrel.log.io.BadSectors;
+import io.kestrel.log.io.LargeCopies;
 import java.io.IOException;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,7 @@ final class DecompressingReader implements SegmentReader {
     @Override
     public byte @Nullable [] bytesAt(long offset, int length) throws IOException {
         if (offset + length > size()) return null;
-        byte[] bytes = new byte[length];
+        byte[] bytes = LargeCopies.allocate(length);
         for (int done = 0; done < length; ) {
             byte[] block = blockHolding(offset + done);
             if (block.length == 0) return null;

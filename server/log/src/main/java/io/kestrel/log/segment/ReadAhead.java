@@ -4,6 +4,7 @@ import io.kestrel.log.io.BadSectors;
 import io.kestrel.log.io.DirectIo;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.DyingDiskException;
+import io.kestrel.log.io.LargeCopies;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -85,7 +86,7 @@ final class ReadAhead implements SegmentReader {
     @Override
     public byte @Nullable [] bytesAt(long offset, int length) throws IOException {
         if (offset + length > size) return null;
-        byte[] bytes = new byte[length];
+        byte[] bytes = LargeCopies.allocate(length);
         for (int done = 0; done < length; ) {
             long at = offset + done;
             if (available(at) == 0) load(at - at % window.length);

@@ -2,6 +2,7 @@ package io.kestrel.node.heal;
 
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.LargeCopies;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ record EntryRequest(long firstIndex, long lastIndex, Fingerprint anchor) {
             int kind = in.get();
             int length = in.getInt();
             require(kind >= 0 && kind < KINDS.size() && length >= 0 && length <= in.remaining());
-            byte[] payload = new byte[length];
+            byte[] payload = LargeCopies.allocate(length);
             in.get(payload);
             entries.add(new LogEntry(firstIndex + entries.size(), term, KINDS.get(kind), payload));
         }

@@ -5,6 +5,7 @@ import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.LargeCopies;
 import io.kestrel.log.segment.Waypoint;
 import io.kestrel.log.segment.Waypoints;
 import io.kestrel.model.Causes;
@@ -45,7 +46,7 @@ record OldLogPeer(Member member, PeerNetwork network) implements OldLogSources.S
                 if (begun == null) {
                     bytesLeft -= payloadBytes;
                     if (bytesLeft < 0) throw new IOException("its entries are longer than this log's");
-                    begun = new LogEntry(index, term, kind, new byte[Math.toIntExact(payloadBytes)]);
+                    begun = new LogEntry(index, term, kind, LargeCopies.allocate(Math.toIntExact(payloadBytes)));
                 }
                 ByteBuffer piece = in.slice();
                 piece.get(0, begun.payload(), received, piece.remaining());

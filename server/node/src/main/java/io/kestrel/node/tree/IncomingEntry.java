@@ -9,6 +9,7 @@ import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.LargeCopies;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,7 +74,7 @@ final class IncomingEntry implements AutoCloseable {
 
     /** Once it is complete. They have not been verified. */
     List<LogEntry> entries() throws IOException {
-        byte[] payload = new byte[payloadBytes];
+        byte[] payload = LargeCopies.allocate(payloadBytes);
         if (Disk.read(file, 0, payload, 0) < payloadBytes) throw new EOFException("a temporary file was cut short");
         List<LogEntry> entries = new ArrayList<>(entriesBefore);
         entries.add(new LogEntry(fingerprint.index(), fingerprint.term(), LogEntry.Kind.BATCH, payload));
