@@ -18,10 +18,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One call about consumers, in either protocol. It checks the request, and blocks. See {@link Consumers}. */
 public final class ConsumerCalls {
+    /** A deadline that lies this far beyond the wait leaves time for the last question to the leader. */
+    private static final long LAST_QUESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Consumers store;
     private final Caller caller;
     private final ScopedStore scoped;
@@ -58,28 +63,56 @@ public final class ConsumerCalls {
         return store.find(allowed(consumer), caller);
     }
 
-    /** The call's timeout bounds each question to the leader, and not the wait. */
-    public List<ConsumerMessage> receive(String consumer, int max, Duration wait) {
+    /**
+     * It answers by the call's deadline. If the wait leaves no room for that, the call's timeout bounds each question to the leader.
+     *
+     * @param answer sends the messages to the worker
+     */
+    public void receive(String consumer, int max, Duration wait, Consumer<List<ConsumerMessage>> answer) {
         ConsumerLimits.validateReceive(max, wait);
         allowed(consumer, Consistency.ANY);
         long timeoutNanos = caller.nanosLeft();
+        boolean keepsDeadline = timeoutNanos - wait.toNanos() >= LAST_QUESTION_NANOS;
         long untilNanos = System.nanoTime() + wait.toNanos();
+        AdmissionControl admission = scoped.admission();
         while (true) {
-            var asking = new Caller(caller.client(), System.nanoTime() + timeoutNanos, caller.charge());
-            List<ConsumerMessage> messages =
-                    store.receive(consumer, max, Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())), asking);
+            var asking = keepsDeadline
+                    ? caller
+                    : new Caller(caller.client(), System.nanoTime() + timeoutNanos, caller.charge());
+            // A shutdown waits for one question, or the leader would deal to a node that has gone.
+            admission.admit();
             try {
-                requireOpen.run();
-                requireReadable(messages);
-            } catch (RuntimeException gone) {
-                List<String> receipts = messages.stream()
-                        .map(message -> message.receipt().token())
-                        .toList();
-                if (!receipts.isEmpty()) store.settle(consumer, receipts, Nack.UNHANDLED, asking);
-                throw gone;
+                List<ConsumerMessage> messages = store.receive(
+                        consumer, max, Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())), asking);
+                requireWanted(consumer, messages);
+                if (messages.isEmpty() && System.nanoTime() - untilNanos < 0) continue;
+                handOver(consumer, messages, answer);
+                return;
+            } finally {
+                admission.markAnswered();
             }
-            if (!messages.isEmpty() || System.nanoTime() - untilNanos >= 0) return messages;
         }
+    }
+
+    private void requireWanted(String consumer, List<ConsumerMessage> messages) {
+        try {
+            requireOpen.run();
+            requireReadable(messages);
+        } catch (RuntimeException gone) {
+            store.giveBack(consumer, messages);
+            throw gone;
+        }
+    }
+
+    private void handOver(String consumer, List<ConsumerMessage> messages, Consumer<List<ConsumerMessage>> answer) {
+        try {
+            answer.accept(messages);
+        } catch (RuntimeException unsent) {
+            store.giveBack(consumer, messages);
+            throw unsent;
+        }
+        // A node that is closing may cut the answer off.
+        if (!scoped.admission().isClosing()) store.confirmHandOver(consumer, messages);
     }
 
     /** @param nack null to acknowledge */

@@ -36,7 +36,7 @@ final class ConsumerService {
                         (request, call) ->
                                 changed(call.consumers().delete(request.getConsumer(), key(request.getKey()))))
                 .unary(LIST, (_, call) -> list(call))
-                .unary(MessagesCodec.RECEIVE, ConsumerService::receive)
+                .streaming(MessagesCodec.RECEIVE, ConsumerService::receive)
                 .unary(
                         ConsumersGrpc.getAckMethod(),
                         (request, call) -> settled(
@@ -65,10 +65,14 @@ final class ConsumerService {
         return given.isEmpty() ? null : given;
     }
 
-    private static Encoded receive(ConsumersWire.ReceiveRequest request, Call call) {
+    private static void receive(ConsumersWire.ReceiveRequest request, Call call, Service.Out<Encoded> out) {
         int max = request.hasMax() ? request.getMax() : 1;
-        return MessagesCodec.write(
-                call.consumers().receive(request.getConsumer(), max, Duration.ofMillis(request.getWaitMillis())));
+        call.consumers()
+                .receive(
+                        request.getConsumer(),
+                        max,
+                        Duration.ofMillis(request.getWaitMillis()),
+                        messages -> out.accept(MessagesCodec.write(messages)));
     }
 
     private static ConsumersWire.Settled nack(ConsumersWire.NackRequest request, Call call) {

@@ -69,8 +69,12 @@ final class ConsumerRoutes {
 
     private static void receive(Request request, Call call, Response response) {
         var wanted = request.hasBody() ? request.json(ConsumerJson::receive) : ConsumerJson.Receive.ONE_AT_ONCE;
-        var messages = call.consumers().receive(nameIn(request), wanted.max(), wanted.patience());
-        sendList(response, "messages", messages, ConsumerJson::write);
+        call.consumers()
+                .receive(
+                        nameIn(request),
+                        wanted.max(),
+                        wanted.patience(),
+                        messages -> sendList(response, "messages", messages, ConsumerJson::write));
     }
 
     private static List<String> ack(Request request, ConsumerCalls calls) {

@@ -83,6 +83,11 @@ public final class Charge {
         return share == null || share.fitsOverdraft(bytes + moreBytes);
     }
 
+    /** The most for which {@link #couldGrow} holds. */
+    public long mostGrowth() {
+        return share == null ? Long.MAX_VALUE : Math.max(0, share.largestOverdraft() - bytes);
+    }
+
     /** Records what is held already, with or without room. What then asks for room is refused the sooner. */
     public void resize(long newBytes) {
         if (share == null || newBytes == bytes) return;

@@ -116,6 +116,10 @@ public final class MemoryAccount {
             return bytes <= overdraftLimitBytes;
         }
 
+        long largestOverdraft() {
+            return overdraftLimitBytes;
+        }
+
         void repayOverdraft() {
             overdraft.set(null);
         }

@@ -8,6 +8,7 @@ import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Receipt;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,8 +41,20 @@ public interface Consumers {
     /** As of a fresh head. */
     Optional<ConsumerStatus> find(String consumer, Caller caller);
 
-    /** It waits for a fraction of a second at most, so that a caller can find out between calls whether its client is still there. */
+    /**
+     * It waits for a fraction of a second at most, so that a caller can find out between calls whether its client is still there. The
+     * caller must then {@link #confirmHandOver} or {@link #giveBack}.
+     */
     List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller);
+
+    /** These have been sent to the worker, so its time runs, and they cost an attempt if it runs out. This neither blocks nor fails. */
+    void confirmHandOver(String consumer, List<ConsumerMessage> messages);
+
+    /** These will not be sent to the worker. This neither blocks nor fails. */
+    void giveBack(String consumer, List<ConsumerMessage> messages);
+
+    /** Whether an append could use the receipt now. It changes nothing. */
+    boolean holds(Receipt receipt, Caller caller);
 
     /**
      * Returns the receipts that had ended.

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,14 @@ final class ActiveConsumer {
     private static final int EVENTS_A_STEP = 1024;
     private static final int MOST_WAITING_CALLS = 10_000;
 
-    private record Waiter(int max, long mostBytes, long untilNanos, CompletableFuture<List<Dealt>> answer) {}
+    private record Waiter(Demand demand, long untilNanos, long deadlineNanos, CompletableFuture<Offer> answer) {}
 
     final String name;
     private final ConsumerRows rows;
     private final ConsumerDefinition firstDefinition;
     private final Lock lock;
     private final ChangeLog changes;
+    private final BooleanSupplier keepsDelays;
     private final MessageFinder finder;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     /** The index shows a message as parked for a moment after it was replayed, and must not be believed until then. */
@@ -48,7 +50,12 @@ final class ActiveConsumer {
     private @Nullable StateLoader loader;
     private boolean hasLoadedWhatFits;
 
-    ActiveConsumer(StoredConsumer consumer, Lock lock, AppliedLog applied, ChangeLog changes) {
+    /** Whether its last search kept to the time for a step. For the dealer's thread. */
+    boolean isQuick;
+
+    ActiveConsumer(
+            StoredConsumer consumer, Lock lock, AppliedLog applied, ChangeLog changes, BooleanSupplier keepsDelays) {
+        this.keepsDelays = keepsDelays;
         this.name = consumer.definition().name();
         this.rows = new ConsumerRows(consumer.id());
         this.firstDefinition = consumer.definition();
@@ -61,7 +68,7 @@ final class ActiveConsumer {
 
     /** Hands its dispatcher's changes to the next batch. */
     void record(Dispatcher source) {
-        List<OpenMessage> settled = source.takeChanges(rows.writer(changes::add));
+        List<OpenMessage> settled = source.takeChanges(rows.writer(changes::add, keepsDelays.getAsBoolean()));
         changes.onCommit(() -> {
             source.committed(settled);
             deal();
@@ -73,9 +80,9 @@ final class ActiveConsumer {
         return dispatcher;
     }
 
-    CompletableFuture<List<Dealt>> receive(int max, long mostBytes, long untilNanos) {
+    CompletableFuture<Offer> receive(Demand demand, long untilNanos, long deadlineNanos) {
         if (waiters.size() >= MOST_WAITING_CALLS) throw Unavailable.overloaded();
-        var waiter = new Waiter(max, mostBytes, untilNanos, new CompletableFuture<>());
+        var waiter = new Waiter(demand, untilNanos, deadlineNanos, new CompletableFuture<>());
         waiters.add(waiter);
         deal();
         return waiter.answer();
@@ -83,8 +90,25 @@ final class ActiveConsumer {
 
     /** Serves the waiting calls in their order. */
     void deal() {
-        while (dispatcher != null && dispatcher.hasReady() && waiters.poll() instanceof Waiter next)
-            next.answer().complete(dispatcher.deal(next.max(), next.mostBytes(), System.nanoTime()));
+        if (!(dispatcher instanceof Dispatcher source)) return;
+        // No message of this size or less may go out.
+        long exhaustedBytes = -1;
+        for (var each = waiters.iterator(); each.hasNext() && source.hasReady(); ) {
+            Waiter next = each.next();
+            long nowNanos = System.nanoTime();
+            if (next.demand().largestEventBytes() <= exhaustedBytes || nowNanos - next.deadlineNanos() >= 0) continue;
+            List<Dealt> dealt = source.deal(next.demand(), nowNanos);
+            if (dealt.isEmpty()) {
+                exhaustedBytes = next.demand().largestEventBytes();
+            } else {
+                each.remove();
+                next.answer().complete(new Offer(dealt, 0));
+            }
+        }
+    }
+
+    private Offer nothingFor(Demand demand) {
+        return new Offer(List.of(), dispatcher == null ? 0 : dispatcher.tooLargeFor(demand));
     }
 
     /**
@@ -97,7 +121,7 @@ final class ActiveConsumer {
         if (dispatcher != null && mayPark) dispatcher.onTime(nowNanos);
         deal();
         waiters.removeIf(waiter ->
-                dismissNanos - waiter.untilNanos() >= 0 && waiter.answer().complete(List.of()));
+                dismissNanos - waiter.untilNanos() >= 0 && waiter.answer().complete(nothingFor(waiter.demand())));
         long restNanos = dispatcher == null ? Long.MAX_VALUE : dispatcher.nanosToNextTimer(nowNanos);
         for (Waiter waiter : waiters) restNanos = Math.min(restNanos, waiter.untilNanos() - nowNanos);
         return restNanos;
@@ -114,6 +138,7 @@ final class ActiveConsumer {
         boolean more = !stored.isDone() && stored.step(new StoredState(target, view));
         hasLoadedWhatFits |= !more || stored.hasAllMessages();
         if (locked(() -> unparked.isPassedBy(view) && target.wantsToReplay())) goOnWithReplay(target, view);
+        if (stored.isDone()) Dealer.runHolding(lock, target::unclog);
         more |= refill(target, view);
         return advance(target, view) || more;
     }

@@ -8,6 +8,7 @@ package io.kestrel.node.consumer;
  * @param unsettledEvents in the open and the deferred messages
  * @param replayAfter the parked messages after here, and through {@code replayThrough}, are to be opened again
  * @param replayId marks the messages that are parked during that replay, which it leaves alone. Zero marks none.
+ * @param lastReplayed no message after here has ever been replayed
  */
 record ConsumerProgress(
         long frontier,
@@ -16,8 +17,9 @@ record ConsumerProgress(
         long parked,
         long replayAfter,
         long replayThrough,
-        long replayId) {
+        long replayId,
+        long lastReplayed) {
     static ConsumerProgress startingAfter(long position) {
-        return new ConsumerProgress(position, position, 0, 0, 0, 0, 0);
+        return new ConsumerProgress(position, position, 0, 0, 0, 0, 0, 0);
     }
 }

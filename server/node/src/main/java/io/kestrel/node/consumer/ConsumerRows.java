@@ -17,7 +17,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +31,13 @@ import org.jspecify.annotations.Nullable;
  * c r call:16           the {@link ChangeAnswer} of a call that had a key
  * c s id:8 h            {@link ConsumerProgress}
  * c s id:8 k tag        the position from which this order key is deferred
- * c s id:8 o start:8    (offset (failures * 2 + held))*, for the open messages of a page
+ * c s id:8 o start:8    (offset (failures * 2 + held) [writtenMillis delayMillis])*, for the open messages of a page
  * c s id:8 p position:8 last:8 attempts:8 error [duringReplay:8]
  * c t id:8              1, while a deleted consumer's rows are being removed
  * </pre>
  *
- * A leader of entry format 4 reads no {@code c r} row, and neither reads nor writes the id of a replay, which ends its row.
+ * An offset has 256 added if a delay follows, which takes entry format 5. A leader of format 4 reads no {@code c r} row, and neither
+ * reads nor writes the id of a replay or what follows that in its row.
  */
 record ConsumerRows(long id) {
     private static final int ROWS_AT_ONCE = 1000;
@@ -100,14 +103,16 @@ record ConsumerRows(long id) {
     ConsumerProgress progress(IndexView view) {
         if (!(get(view, part('h')) instanceof Row row)) return null;
         var in = new Decoder(row.value());
+        long frontier = in.number();
         return new ConsumerProgress(
+                frontier,
                 in.number(),
                 in.number(),
                 in.number(),
                 in.number(),
                 in.number(),
-                in.number(),
-                in.hasMore() ? in.number() : 0);
+                in.hasMore() ? in.number() : 0,
+                in.hasMore() ? in.number() : frontier);
     }
 
     /** The open messages of the first page that begins here or later, in order. */
@@ -117,12 +122,30 @@ record ConsumerRows(long id) {
         for (Row row : view.rows(join(pages, bytesOf(from)), endOf(pages), 1)) {
             long start = numberIn(rest(row, pages));
             for (var in = new Varints.Reader(row.value()); in.hasNext(); ) {
-                long position = start + in.next();
+                long offset = in.next();
                 long state = in.next();
-                entries.add(new StateChanges.Entry(position, (int) (state / 2), state % 2 == 1));
+                entries.add(new StateChanges.Entry(
+                        start + offset % StateChanges.PAGE_POSITIONS,
+                        (int) (state / 2),
+                        state % 2 == 1,
+                        offset < StateChanges.PAGE_POSITIONS ? OptionalLong.empty() : readDueNanos(in)));
             }
         }
         return entries;
+    }
+
+    /** Empty if it has passed. A clock that is behind the writer's can only make the delay begin again. */
+    private static OptionalLong readDueNanos(Varints.Reader in) {
+        long passedMillis = Math.max(0, System.currentTimeMillis() - in.next());
+        long leftMillis = in.next() - passedMillis;
+        return leftMillis <= 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMillis));
+    }
+
+    private static void writeDueNanos(long dueNanos, Varints.Writer out) {
+        out.add(System.currentTimeMillis())
+                .add(Math.max(0, TimeUnit.NANOSECONDS.toMillis(dueNanos - System.nanoTime()) + 1));
     }
 
     /** Those after a key, up to so much heap, but at least one. */
@@ -169,7 +192,8 @@ record ConsumerRows(long id) {
                 .toList();
     }
 
-    StateChanges writer(Consumer<ControlRecord> out) {
+    /** @param keepsDelays whether the cluster writes entry format 5 */
+    StateChanges writer(Consumer<ControlRecord> out, boolean keepsDelays) {
         return new StateChanges() {
             @Override
             public void progress(ConsumerProgress now) {
@@ -180,15 +204,20 @@ record ConsumerRows(long id) {
                         .number(now.parked())
                         .number(now.replayAfter())
                         .number(now.replayThrough())
-                        .number(now.replayId());
+                        .number(now.replayId())
+                        .number(now.lastReplayed());
                 write(part('h'), value.toBytes());
             }
 
             @Override
             public void page(long start, List<StateChanges.Entry> open) {
                 var value = new Varints.Writer();
-                for (StateChanges.Entry entry : open)
-                    value.add(entry.position() - start).add(2L * entry.failures() + (entry.held() ? 1 : 0));
+                for (StateChanges.Entry entry : open) {
+                    boolean hasDelay = keepsDelays && entry.dueNanos().isPresent();
+                    value.add(entry.position() - start + (hasDelay ? StateChanges.PAGE_POSITIONS : 0));
+                    value.add(2L * entry.failures() + (entry.held() ? 1 : 0));
+                    if (hasDelay) writeDueNanos(entry.dueNanos().getAsLong(), value);
+                }
                 write(join(part('o'), bytesOf(start)), open.isEmpty() ? null : value.take());
             }
 

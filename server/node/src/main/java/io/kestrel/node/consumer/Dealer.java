@@ -7,6 +7,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.ConsumerDefinition;
@@ -34,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ public final class Dealer {
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** A call that does not wait still gets what a search of this length finds. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** After this, costly consumers wait for the next turn, in which they come first. So they hold up the others little. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** What the dealer needs of its node. */
     public record Host(Consensus consensus, LocalState state, Workers workers) {}
@@ -101,7 +106,7 @@ public final class Dealer {
                 // Second, so that whoever finds the progress finds the query too.
                 if (before == null)
                     new ConsumerRows(after.id())
-                            .writer(changes::add)
+                            .writer(changes::add, false)
                             .progress(ConsumerProgress.startingAfter(
                                     definition.after().value()));
                 return 1;
@@ -135,34 +140,57 @@ public final class Dealer {
     }
 
     /** A deposed leader must not deliver what its successor has had acknowledged, so this too is confirmed. */
-    CompletableFuture<List<Dealt>> receive(String name, int max, long mostBytes, long waitNanos) {
+    CompletableFuture<Offer> receive(String name, Demand demand, long waitNanos, long deadlineNanos) {
         long untilNanos = System.nanoTime() + waitNanos;
-        return call(() -> activate(name).receive(max, mostBytes, untilNanos))
+        return call(() -> activate(name).receive(demand, untilNanos, deadlineNanos))
                 .thenComposeAsync(
-                        dealt -> dealt.isEmpty()
-                                ? CompletableFuture.completedFuture(dealt)
-                                : confirmed().thenApply(_ -> dealt),
+                        offer -> offer.dealt().isEmpty()
+                                ? CompletableFuture.completedFuture(offer)
+                                : confirmed().thenApply(_ -> unlessLate(name, offer, deadlineNanos)),
                         host.workers().answers());
+    }
+
+    private Offer unlessLate(String name, Offer offer, long deadlineNanos) {
+        if (System.nanoTime() - deadlineNanos < 0) return offer;
+        host.workers().answers().execute(() -> settle(name, Dealt.leases(offer.dealt()), Nack.UNHANDLED));
+        throw Unavailable.timedOut();
     }
 
     /** Gives the numbers, in the list, of the receipts that had ended. */
     CompletableFuture<BitSet> settle(String name, List<Lease> leases, @Nullable Nack nack) {
         return change(() -> {
             if (nack != null && nack.failed() && isBacklogged()) throw Unavailable.overloaded();
-            var stale = new BitSet();
-            Dispatcher dispatcher = activate(name).dispatcher();
             long nowNanos = System.nanoTime();
-            for (int i = 0; i < leases.size(); i++) {
-                Lease lease = leases.get(i);
-                stale.set(
-                        i,
-                        dispatcher == null
-                                || !(nack == null
-                                        ? dispatcher.acknowledge(lease)
-                                        : dispatcher.giveBack(lease, nack, nowNanos)));
-            }
-            return stale;
+            return use(
+                    name,
+                    leases,
+                    (dispatcher, lease) ->
+                            nack == null ? dispatcher.acknowledge(lease) : dispatcher.giveBack(lease, nack, nowNanos));
         });
+    }
+
+    /** See {@link Dispatcher#renew}. It answers as {@link #settle} does. Nobody waits for the answer about what has been handed over. */
+    CompletableFuture<BitSet> renew(String name, List<Lease> leases, boolean areHandedOver) {
+        Supplier<BitSet> renewal = () ->
+                use(name, leases, (dispatcher, lease) -> dispatcher.renew(lease, areHandedOver, System.nanoTime()));
+        return areHandedOver ? call(() -> CompletableFuture.completedFuture(renewal.get())) : change(renewal);
+    }
+
+    private BitSet use(String name, List<Lease> leases, BiPredicate<Dispatcher, Lease> use) {
+        var stale = new BitSet();
+        Dispatcher dispatcher = activate(name).dispatcher();
+        for (int i = 0; i < leases.size(); i++)
+            stale.set(i, dispatcher == null || !use.test(dispatcher, leases.get(i)));
+        return stale;
+    }
+
+    /** Changes nothing. */
+    CompletableFuture<Boolean> holds(Receipt receipt) {
+        return change(() -> isCurrent(receipt));
+    }
+
+    private boolean isCurrent(Receipt receipt) {
+        return dispatcherOf(receipt) instanceof Dispatcher dispatcher && dispatcher.holds(Lease.parse(receipt.token()));
     }
 
     /** @param position zero to replay all */
@@ -189,8 +217,7 @@ public final class Dealer {
         return changing(() -> judging.apply(new ReceiptJudge() {
             @Override
             public boolean holds(Receipt receipt) {
-                return dispatcherOf(receipt) instanceof Dispatcher dispatcher
-                        && dispatcher.holds(Lease.parse(receipt.token()));
+                return isCurrent(receipt);
             }
 
             @Override
@@ -295,14 +322,24 @@ public final class Dealer {
             host.workers().failures().explain(failure);
         }
         if (opened.isDone()) more = queue.step(view);
+        long dueNanos = System.nanoTime() + TURN_NANOS;
+        boolean hasSteppedCostly = false;
         for (ActiveConsumer consumer : holding(lock, () -> List.copyOf(active.values()))) {
+            if (!consumer.isQuick && hasSteppedCostly && System.nanoTime() - dueNanos > 0) {
+                more = true;
+                continue;
+            }
+            hasSteppedCostly |= !consumer.isQuick;
             // Costly consumers must not keep anyone from deleting them.
             if (host.state().indexed().current() instanceof IndexView newest
                     && !newest.end().chain().isBefore(start)) more |= queue.step(newest);
             if (changing(this::isBacklogged)) return true;
             if (!holding(lock, () -> beginStep(consumer))) continue;
             try {
+                boolean searches = consumer.dispatcher() != null;
+                long beganNanos = System.nanoTime();
                 more |= consumer.step(view);
+                consumer.isQuick = searches && System.nanoTime() - beganNanos < 2 * MessageFinder.STEP_NANOS;
             } catch (RuntimeException failure) {
                 UnavailableException why = host.workers().failures().explain(failure);
                 holding(lock, () -> {
@@ -339,7 +376,13 @@ public final class Dealer {
     private ActiveConsumer activate(String name) {
         if (!(defined.get(name) instanceof StoredConsumer consumer)) throw StoredConsumer.unknown(name);
         return active.computeIfAbsent(
-                name, _ -> new ActiveConsumer(consumer, lock, host.state().applied(), changes));
+                name,
+                _ -> new ActiveConsumer(
+                        consumer,
+                        lock,
+                        host.state().applied(),
+                        changes,
+                        () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS));
     }
 
     /** Returns false if it has been deleted. */

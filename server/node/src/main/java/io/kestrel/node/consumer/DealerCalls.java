@@ -5,6 +5,7 @@ import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Nack;
+import io.kestrel.model.Receipt;
 import io.kestrel.node.api.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,12 +23,18 @@ final class DealerCalls {
         DELETE,
         RECEIVE,
         SETTLE,
-        UNPARK
+        UNPARK,
+        // From protocol 5.
+        RENEW,
+        HOLDS
     }
 
     private static final int ERROR_CHARACTERS_A_CALL = 250_000;
+    private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(5);
 
     private final DealerLink link;
+    /** As the last offer showed. A leader of protocol 4 counts an attempt as it deals, and knows no {@code RENEW}. */
+    private volatile boolean leaderRenews;
 
     DealerCalls(DealerLink link) {
         this.link = link;
@@ -39,10 +46,10 @@ final class DealerCalls {
                 dealer.put(in.bytes(), origin(in, deadlineNanos)).thenApply(count -> new Encoder().flag(count > 0));
             case DELETE ->
                 dealer.delete(in.text(), origin(in, deadlineNanos)).thenApply(count -> new Encoder().flag(count > 0));
-            case RECEIVE ->
-                dealer.receive(in.text(), (int) in.number(), in.number(), in.number())
-                        .thenApply(DealerCalls::encode);
-            case SETTLE -> answerSettle(dealer, in).thenApply(stale -> new Encoder().bytes(stale.toByteArray()));
+            case RECEIVE -> answerReceive(dealer, in, deadlineNanos).thenApply(DealerCalls::encode);
+            case SETTLE -> answerSettle(dealer, in).thenApply(DealerCalls::encodeStale);
+            case RENEW -> answerRenew(dealer, in).thenApply(DealerCalls::encodeStale);
+            case HOLDS -> dealer.holds(new Receipt(in.text(), in.text())).thenApply(holds -> new Encoder().flag(holds));
             case UNPARK ->
                 dealer.unpark(in.text(), in.number(), in.flag(), origin(in, deadlineNanos))
                         .thenApply(count -> new Encoder().number(count));
@@ -87,14 +94,26 @@ final class DealerCalls {
         return new ChangeQueue.Origin(in.hasMore() ? in.uuid() : null, deadlineNanos);
     }
 
-    List<Dealt> receive(String consumer, int max, long mostBytes, long waitNanos, Caller caller) {
+    boolean holds(Receipt receipt, Caller caller) {
+        return link.call(
+                        new Encoder()
+                                .choice(Kind.HOLDS)
+                                .text(receipt.consumer())
+                                .text(receipt.token()),
+                        caller)
+                .flag();
+    }
+
+    /** The last number of the call, and that of its answer, lie where protocol 4 does not look. */
+    Offer receive(String consumer, Demand demand, long waitNanos, Caller caller) {
         Decoder in = link.call(
                 new Encoder()
                         .choice(Kind.RECEIVE)
                         .text(consumer)
-                        .number(max)
-                        .number(mostBytes)
-                        .number(waitNanos),
+                        .number(demand.mostMessages())
+                        .number(demand.mostEventBytes())
+                        .number(waitNanos)
+                        .number(demand.largestEventBytes()),
                 caller);
         List<Dealt> dealt = new ArrayList<>();
         long serial = in.number();
@@ -105,10 +124,22 @@ final class DealerCalls {
             for (int i = 0; i < positions.length; i++) positions[i] = numbers.next() + (i == 0 ? 0 : positions[0]);
             dealt.add(new Dealt(new EventPositions(positions), serial + numbers.next(), attempt, eventBytes));
         }
-        return dealt;
+        leaderRenews = in.hasMore();
+        return new Offer(dealt, in.hasMore() ? in.number() : 0);
     }
 
-    private static Encoder encode(List<Dealt> dealt) {
+    private static CompletableFuture<Offer> answerReceive(Dealer dealer, Decoder in, long deadlineNanos) {
+        String consumer = in.text();
+        int max = (int) in.number();
+        long mostBytes = in.number();
+        long waitNanos = in.number();
+        boolean confirms = in.hasMore();
+        var demand = new Demand(max, mostBytes, confirms ? in.number() : Long.MAX_VALUE, confirms);
+        return dealer.receive(consumer, demand, waitNanos, deadlineNanos);
+    }
+
+    private static Encoder encode(Offer offer) {
+        List<Dealt> dealt = offer.dealt();
         long serial = dealt.isEmpty() ? 0 : dealt.getFirst().serial();
         var numbers = new Varints.Writer();
         for (Dealt one : dealt) {
@@ -117,26 +148,72 @@ final class DealerCalls {
             for (int i = 0; i < positions.length; i++) numbers.add(positions[i] - (i == 0 ? 0 : positions[0]));
             numbers.add(one.serial() - serial);
         }
-        return new Encoder().number(serial).bytes(numbers.take());
+        return new Encoder().number(serial).bytes(numbers.take()).number(offer.tooLarge());
     }
 
     /** Gives the numbers, in the list, of the receipts that had ended. */
     BitSet settle(String consumer, List<Lease> leases, @Nullable Nack nack, Caller caller) {
+        return BitSet.valueOf(
+                link.call(settling(consumer, leases, nack), caller).bytes());
+    }
+
+    /** It does not wait. If the leader never hears of it, the offers run out, at no cost of an attempt either. */
+    void giveBack(String consumer, List<Lease> leases) {
+        if (!leases.isEmpty()) link.send(settling(consumer, leases, Nack.UNHANDLED), NOTICE_TIMEOUT);
+    }
+
+    /** It does not wait. If the leader never hears of it, these deliveries count only if the worker says that they failed. */
+    void confirmHandOver(String consumer, List<Lease> leases) {
+        if (leaderRenews && !leases.isEmpty()) link.send(renewal(consumer, leases, true), NOTICE_TIMEOUT);
+    }
+
+    /** Answers as {@link #settle} does. */
+    BitSet renew(String consumer, List<Lease> leases, Caller caller) {
+        return leaderRenews
+                ? BitSet.valueOf(
+                        link.call(renewal(consumer, leases, false), caller).bytes())
+                : new BitSet();
+    }
+
+    private static Encoder renewal(String consumer, List<Lease> leases, boolean areHandedOver) {
+        return endWith(leases, new Encoder().choice(Kind.RENEW).text(consumer).flag(areHandedOver));
+    }
+
+    private static CompletableFuture<BitSet> answerRenew(Dealer dealer, Decoder in) {
+        String consumer = in.text();
+        boolean areHandedOver = in.flag();
+        return dealer.renew(consumer, leasesAtEnd(in), areHandedOver);
+    }
+
+    private static Encoder encodeStale(BitSet stale) {
+        return new Encoder().bytes(stale.toByteArray());
+    }
+
+    private static Encoder settling(String consumer, List<Lease> leases, @Nullable Nack nack) {
         var out = new Encoder(64 + 2 * Long.BYTES * leases.size())
                 .choice(Kind.SETTLE)
                 .text(consumer)
                 .flag(nack != null);
         if (nack != null)
             out.flag(nack.failed()).text(nack.error()).number(nack.delay().toMillis());
+        return endWith(leases, out);
+    }
+
+    private static Encoder endWith(List<Lease> leases, Encoder out) {
         for (Lease lease : leases) out.number(lease.position()).number(lease.serial());
-        return BitSet.valueOf(link.call(out, caller).bytes());
+        return out;
+    }
+
+    private static List<Lease> leasesAtEnd(Decoder in) {
+        List<Lease> leases = new ArrayList<>();
+        while (in.hasMore()) leases.add(new Lease(in.number(), in.number()));
+        return leases;
     }
 
     private static CompletableFuture<BitSet> answerSettle(Dealer dealer, Decoder in) {
         String consumer = in.text();
         Nack nack = in.flag() ? new Nack(in.flag(), in.text(), Duration.ofMillis(in.number())) : null;
-        List<Lease> leases = new ArrayList<>();
-        while (in.hasMore()) leases.add(new Lease(in.number(), in.number()));
+        List<Lease> leases = leasesAtEnd(in);
         // Each message that is parked gets a copy of the error.
         return dealer.settle(
                 consumer,

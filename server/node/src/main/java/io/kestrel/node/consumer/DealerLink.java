@@ -61,11 +61,23 @@ final class DealerLink {
             throw new UnavailableException("consumers need every voter to be upgraded first", Duration.ofSeconds(1));
     }
 
+    /** Whether the leader may be of protocol 4. A read replica cannot tell. */
+    boolean awaitsUpgrade() {
+        return consensus.role() != NodeStatus.Role.REPLICA && consensus.writableFormat() < EntryFormat.EXTENDED_RECORDS;
+    }
+
+    /** For a call that may get lost. It does not wait for the answer. */
+    void send(Encoder call, Duration timeout) {
+        var _ = reply(request(call, timeout.toNanos()), true);
+    }
+
+    private static byte[] request(Encoder call, long nanosLeft) {
+        return new Encoder().number(nanosLeft).bytes(call.toBytes()).toBytes();
+    }
+
     /** Blocks. */
     Decoder call(Encoder call, Caller caller) {
-        byte[] request =
-                new Encoder().number(caller.nanosLeft()).bytes(call.toBytes()).toBytes();
-        var in = new Decoder(reply(request, true).join());
+        var in = new Decoder(reply(request(call, caller.nanosLeft()), true).join());
         return switch (in.choice(Outcome.values())) {
             case ANSWERED -> new Decoder(in.bytes());
             case UNAVAILABLE -> throw new UnavailableException(in.text(), Duration.ofMillis(in.number()));
@@ -115,8 +127,9 @@ final class DealerLink {
                         upstream.peerAddress(), service, request, Duration.ofNanos(nanosLeft))
                 .copy();
         workers.deadlines().watch(_ -> {
-            // A frozen leader never answers.
-            if (consensus.term() != term) answer.completeExceptionally(Unavailable.leaderChanged());
+            // A frozen leader never answers, and nor does one that this node is cut off from.
+            if (consensus.term() != term || consensus.upstream() == null)
+                answer.completeExceptionally(Unavailable.leaderChanged());
             return answer.isDone();
         });
         return answer;

@@ -6,14 +6,18 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.node.consumer.OpenMessage.Delivery;
 import io.kestrel.node.consumer.OpenMessage.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +46,7 @@ final class Dispatcher {
     private static final int MOST_UNRECORDED_BYTES = 128 * StateChanges.ROW_BYTES;
     private static final int MOST_TIMERS_AT_ONCE = 1024;
     private static final String TIMED_OUT = "it was not acknowledged in time";
+    private static final String LIMIT_LOWERED = "it had failed as often as the lowered maxAttempts allows";
 
     private record Parking(@Nullable ParkedMessage message, long duringReplay) {}
 
@@ -50,6 +55,10 @@ final class Dispatcher {
     private final TreeSet<OpenMessage> timers = new TreeSet<>((one, other) -> one.dueNanos == other.dueNanos
             ? Long.compare(one.position, other.position)
             : Long.signum(one.dueNanos - other.dueNanos));
+    private final SequencedSet<OpenMessage> spent = new LinkedHashSet<>();
+    /** The BLOCKED messages that {@linkplain #mayDefer a deferral could stand for}. */
+    private final TreeSet<OpenMessage> deferrable = new TreeSet<>(Comparator.comparingLong(each -> each.position));
+
     private final OrderKeys keys = new OrderKeys();
     private final MemoryShare share = new MemoryShare(keys);
     private ConsumerDefinition definition;
@@ -62,6 +71,7 @@ final class Dispatcher {
     private long replayAfter;
     private long replayThrough;
     private long replayId;
+    private long lastReplayed;
 
     // What the log has, and this does not yet.
     /** The rest of the page that is being restored. */
@@ -73,6 +83,7 @@ final class Dispatcher {
 
     // What the log does not know yet.
     private final Set<Long> changedPages = new LinkedHashSet<>();
+    private final Map<Long, List<StateChanges.Entry>> changedStoredPages = new LinkedHashMap<>();
     private final Map<Long, Parking> changedParked = new LinkedHashMap<>();
     private long changedErrorBytes;
     private List<OpenMessage> settling = new ArrayList<>();
@@ -90,6 +101,7 @@ final class Dispatcher {
         this.replayAfter = progress.replayAfter();
         this.replayThrough = progress.replayThrough();
         this.replayId = progress.replayId();
+        this.lastReplayed = progress.lastReplayed();
         this.storedSettledThrough = progress.settledThrough();
         share.resize(mostBytes, 0);
     }
@@ -104,8 +116,8 @@ final class Dispatcher {
         hasAllMessages = true;
     }
 
-    long[] unrestored() {
-        return unrestored.stream().mapToLong(StateChanges.Entry::position).toArray();
+    List<StateChanges.Entry> unrestored() {
+        return List.copyOf(unrestored);
     }
 
     boolean hasRoomToRestore() {
@@ -121,9 +133,51 @@ final class Dispatcher {
             message.failures = stored.failures();
             // The log does not say how its attempts failed.
             message.isSuspect = hasFailedOften(message);
-            if (message.keysAwaited == 0) move(message, stored.held() ? State.HELD : State.READY);
-            else check(!stored.held(), "a parked message waits for an earlier one on its key");
+            message.hasDelay = stored.dueNanos().isPresent();
+            message.dueNanos = stored.dueNanos().orElse(0);
+            if (stored.held()) move(message, State.HELD);
+            else if (message.keysAwaited == 0) release(message);
+            else if (mayDefer(stored)) deferrable.add(message);
         }
+    }
+
+    /** A deferral keeps no failures or delay, and would have the settled messages that follow a replayed one delivered again. */
+    boolean mayDefer(StateChanges.Entry stored) {
+        return stored.failures() == 0
+                && stored.dueNanos().isEmpty()
+                && (definition.strict() || stored.position() > lastReplayed);
+    }
+
+    /** Whether the backlogs of stuck keys keep out other keys' messages, as they can once its share has shrunk. */
+    boolean isClogged() {
+        return !deferrable.isEmpty() && ready.backlog() == 0 && share.isCrowded();
+    }
+
+    /** Defers some of those backlogs, from their ends. No message that it {@link #mayDefer} may be left to restore. */
+    void unclog() {
+        while (isClogged() && unrecordedBytes() < ChangeLog.BACKLOG_BYTES) {
+            // Until it has all deferrals, they go straight to the log.
+            if (hasAllDeferrals && !share.hasRoomToDefer(deferrable.last().outline)) return;
+            OpenMessage message = deferrable.removeLast();
+            if (!keys.withdraw(message)) continue;
+            open.remove(message.position);
+            share.release(message);
+            defer(message.outline);
+            record(message);
+        }
+    }
+
+    /** Defers a stored message that is not open yet. It must be the last that it {@link #mayDefer}. */
+    void deferStored(MessageOutline message, List<StateChanges.Entry> restOfPage) {
+        defer(message);
+        long start = pageOf(message.first());
+        if (unrestored.removeIf(entry -> entry.position() == message.first())) changedPages.add(start);
+        else changedStoredPages.put(start, restOfPage);
+        mustRecord = true;
+    }
+
+    private void defer(MessageOutline message) {
+        for (String key : message.orderKeys()) keys.deferFrom(key, message.first());
     }
 
     long roomForStoredDeferrals() {
@@ -149,7 +203,13 @@ final class Dispatcher {
 
     /** See {@link MemoryShare#resize}. It takes on at most twice {@code mostBytes}, and the slack. */
     void adjust(ConsumerDefinition newDefinition, long mostBytes, long spareBytes) {
+        boolean allowsFewer = newDefinition.maxAttempts() < definition.maxAttempts();
         definition = newDefinition;
+        if (allowsFewer) {
+            for (OpenMessage message : open.values()) {
+                if (message.state == State.READY || message.state == State.DELAYED) release(message);
+            }
+        }
         share.resize(mostBytes, spareBytes);
     }
 
@@ -260,19 +320,17 @@ final class Dispatcher {
         return true;
     }
 
-    /** The oldest messages that may go out, or the suspects of one turn. The first may be of any size. */
-    List<Dealt> deal(int mostMessages, long mostEventBytes, long nowNanos) {
+    /** The oldest messages that may go out, or the suspects of one turn. */
+    List<Dealt> deal(Demand demand, long nowNanos) {
         List<Dealt> dealt = new ArrayList<>();
-        long dueNanos = nowNanos + definition.ackWithin().toNanos();
         long bytes = 0;
-        for (var message = ready.next();
-                message != null && dealt.size() < mostMessages;
-                message = ready.nextInAnswer(message, dealt.size(), definition.maxAttempts())) {
+        for (var message = ready.next(demand, definition.maxAttempts());
+                message != null && dealt.size() < demand.mostMessages();
+                message = ready.nextInAnswer(demand, message, dealt.size(), definition.maxAttempts())) {
             bytes += message.outline.eventBytes();
-            if (bytes > mostEventBytes && !dealt.isEmpty()) break;
+            if (bytes > demand.mostEventBytes() && !dealt.isEmpty()) break;
             message.serial = ++lastSerial;
-            schedule(message, State.LEASED, dueNanos);
-            ready.onDealt(message, nowNanos);
+            lease(message, demand.confirms() ? Delivery.OFFERED : Delivery.HANDED_OVER, nowNanos);
             dealt.add(new Dealt(
                     message.outline.events(), message.serial, message.failures + 1, message.outline.eventBytes()));
         }
@@ -280,7 +338,36 @@ final class Dispatcher {
     }
 
     boolean hasReady() {
-        return ready.next() != null;
+        return ready.next(Demand.ANY, definition.maxAttempts()) != null;
+    }
+
+    long tooLargeFor(Demand demand) {
+        return ready.tooLargeFor(demand);
+    }
+
+    /**
+     * A node has handed an offered message on, or is about to. Either way the worker's time begins anew.
+     *
+     * @return false if the receipt has ended
+     */
+    boolean renew(Lease lease, boolean isHandedOver, long nowNanos) {
+        if (!(leased(lease) instanceof OpenMessage message)) return false;
+        if (message.delivery == Delivery.OFFERED)
+            lease(message, isHandedOver ? Delivery.HANDED_OVER : Delivery.OFFERED, nowNanos);
+        return true;
+    }
+
+    private void lease(OpenMessage message, Delivery delivery, long nowNanos) {
+        if (message.state == State.LEASED) {
+            timers.remove(message);
+        } else {
+            move(message, State.LEASED);
+            ready.onDealt(message, definition.maxAttempts(), nowNanos);
+        }
+        message.delivery = delivery;
+        message.dueNanos =
+                nowNanos + definition.ackWithin().toNanos() + (delivery == Delivery.OFFERED ? Offer.TRANSIT_NANOS : 0);
+        timers.add(message);
     }
 
     boolean holds(Lease lease) {
@@ -299,6 +386,7 @@ final class Dispatcher {
     /** Returns false, and does nothing, if the receipt has ended. */
     boolean acknowledge(Lease lease) {
         if (!(leased(lease) instanceof OpenMessage message)) return false;
+        message.delivery = Delivery.HANDED_OVER;
         settle(message);
         return true;
     }
@@ -307,27 +395,42 @@ final class Dispatcher {
     boolean giveBack(Lease lease, Nack nack, long nowNanos) {
         if (!(leased(lease) instanceof OpenMessage message)) return false;
         message.serial = OpenMessage.NO_RECEIPT;
-        // If its time was up, this attempt has been counted.
-        if (nack.failed() && message.state == State.LEASED) {
+        if (nack.failed() && message.delivery != Delivery.TIMED_OUT) {
+            message.delivery = Delivery.HANDED_OVER;
             message.isSuspect = false;
             if (!survivesFailure(message, nack.error())) return true;
         }
-        if (nack.delay().isZero()) move(message, State.READY);
-        else schedule(message, State.DELAYED, nowNanos + nack.delay().toNanos());
+        // Its place among the timers depends on its due time.
+        timers.remove(message);
+        message.hasDelay = !nack.delay().isZero();
+        message.dueNanos = nowNanos + nack.delay().toNanos();
+        if (message.hasDelay) record(message);
+        release(message);
         return true;
     }
 
     /** It may leave some that are due to the next call. */
     void onTime(long nowNanos) {
         for (int fired = 0; fired < MOST_TIMERS_AT_ONCE && nanosToNextDue(nowNanos) <= 0; fired++) {
-            OpenMessage message = timers.first();
-            if (message.state == State.LEASED) {
+            OpenMessage message = spent.isEmpty() ? timers.first() : spent.getFirst();
+            if (message.state == State.SPENT && isSpent(message)) {
+                park(message, LIMIT_LOWERED);
+                continue;
+            }
+            if (message.state == State.DELAYED) {
+                message.hasDelay = false;
+            } else if (message.state == State.LEASED && message.delivery == Delivery.HANDED_OVER) {
+                message.delivery = Delivery.TIMED_OUT;
                 if (!survivesFailure(message, TIMED_OUT)) continue;
                 message.isSuspect = hasFailedOften(message);
             }
-            move(message, State.READY);
+            release(message);
         }
         ready.onTime(nowNanos, definition.ackWithin().toNanos());
+    }
+
+    private boolean isSpent(OpenMessage message) {
+        return message.failures >= definition.maxAttempts();
     }
 
     /** Any kill of a worker explains one failure, and its messages are best handled side by side, if they can spare another. */
@@ -343,6 +446,7 @@ final class Dispatcher {
     }
 
     private long nanosToNextDue(long nowNanos) {
+        if (!spent.isEmpty()) return 0;
         return timers.isEmpty() ? Long.MAX_VALUE : timers.first().dueNanos - nowNanos;
     }
 
@@ -350,7 +454,14 @@ final class Dispatcher {
     private boolean survivesFailure(OpenMessage message, String error) {
         message.failures++;
         record(message);
-        if (message.failures < definition.maxAttempts()) return true;
+        if (!isSpent(message)) return true;
+        park(message, error);
+        return false;
+    }
+
+    private void park(OpenMessage message, String error) {
+        record(message);
+        message.hasDelay = false;
         parked++;
         var row = new ParkedMessage(
                 Position.of(message.position), Position.of(message.outline.last()), message.failures, error);
@@ -359,7 +470,6 @@ final class Dispatcher {
         message.serial = OpenMessage.NO_RECEIPT;
         if (definition.strict()) move(message, State.HELD);
         else settle(message);
-        return false;
     }
 
     /** Has every message that is parked now replayed, as room allows. Returns how many those are. */
@@ -398,6 +508,8 @@ final class Dispatcher {
         } else {
             if (!hasAllMessages || !enter(outline, share.returning)) return false;
             unsettledEvents += outline.events().count();
+            deferrable.remove(Objects.requireNonNull(open.get(outline.first())));
+            lastReplayed = Math.max(lastReplayed, outline.first());
         }
         unpark(outline.first());
         return true;
@@ -446,7 +558,7 @@ final class Dispatcher {
     }
 
     long unrecordedBytes() {
-        return (long) StateChanges.ROW_BYTES * (changedPages.size() + changedParked.size())
+        return (long) StateChanges.ROW_BYTES * (changedPages.size() + changedStoredPages.size() + changedParked.size())
                 + changedErrorBytes
                 + keys.unrecordedBytes();
     }
@@ -455,7 +567,7 @@ final class Dispatcher {
         long firstUnsettled = Math.min(open.isEmpty() ? Long.MAX_VALUE : open.firstKey(), keys.firstDeferred());
         long settledThrough = Math.min(hasAllDeferrals ? frontier : storedSettledThrough, firstUnsettled - 1);
         return new ConsumerProgress(
-                frontier, settledThrough, unsettledEvents, parked, replayAfter, replayThrough, replayId);
+                frontier, settledThrough, unsettledEvents, parked, replayAfter, replayThrough, replayId, lastReplayed);
     }
 
     /** Returns what {@link #committed} must be given once these changes have. */
@@ -465,12 +577,18 @@ final class Dispatcher {
             List<StateChanges.Entry> entries = new ArrayList<>();
             for (OpenMessage message :
                     open.subMap(start, start + StateChanges.PAGE_POSITIONS).values())
-                entries.add(new StateChanges.Entry(message.position, message.failures, message.state == State.HELD));
+                entries.add(new StateChanges.Entry(
+                        message.position,
+                        message.failures,
+                        message.state == State.HELD,
+                        message.hasDelay ? OptionalLong.of(message.dueNanos) : OptionalLong.empty()));
             if (unrestored.peek() instanceof StateChanges.Entry next && pageOf(next.position()) == start)
                 entries.addAll(unrestored);
             sink.page(start, entries);
         }
         changedPages.clear();
+        changedStoredPages.forEach(sink::page);
+        changedStoredPages.clear();
         keys.takeChanges(sink);
         changedParked.forEach((position, row) -> sink.parked(position, row.message(), row.duringReplay()));
         changedErrorBytes = 0;
@@ -486,7 +604,7 @@ final class Dispatcher {
         for (OpenMessage message : settled) {
             share.release(message);
             departures++;
-            keys.leave(message, next -> move(next, State.READY));
+            keys.leave(message, this::release);
         }
     }
 
@@ -495,7 +613,8 @@ final class Dispatcher {
         if (!(gate.admit(outline) instanceof OpenMessage message)) return false;
         check(open.put(message.position, message) == null, "a message is open twice");
         changedPages.add(pageOf(message.position));
-        if (message.keysAwaited == 0) move(message, State.READY);
+        if (message.keysAwaited == 0) release(message);
+        else deferrable.add(message);
         return true;
     }
 
@@ -512,18 +631,27 @@ final class Dispatcher {
         mustRecord = true;
     }
 
-    private void schedule(OpenMessage message, State next, long dueNanos) {
-        move(message, next);
-        message.dueNanos = dueNanos;
-        timers.add(message);
+    /** For a message that no worker has, and that waits for no other. */
+    private void release(OpenMessage message) {
+        move(message, isSpent(message) ? State.SPENT : message.hasDelay ? State.DELAYED : State.READY);
     }
 
     private void move(OpenMessage message, State next) {
         check(message.keysAwaited == 0, "a message would pass an earlier one on its key");
         ready.remove(message);
-        if (message.state == State.LEASED || message.state == State.DELAYED) timers.remove(message);
+        switch (message.state) {
+            case BLOCKED -> deferrable.remove(message);
+            case LEASED, DELAYED -> timers.remove(message);
+            case SPENT -> spent.remove(message);
+            case READY, HELD, SETTLING -> {}
+        }
         message.state = next;
-        if (next == State.READY) ready.add(message);
+        switch (next) {
+            case READY -> ready.add(message);
+            case DELAYED -> timers.add(message);
+            case SPENT -> spent.add(message);
+            case BLOCKED, LEASED, HELD, SETTLING -> {}
+        }
     }
 
     static long pageOf(long position) {

@@ -57,6 +57,22 @@ final class MemoryShare {
         return messageBytes >= mostBytes / 2;
     }
 
+    /** Whether messages that only wait are taking the room of those that could go out. */
+    boolean isCrowded() {
+        return heapBytes() >= (isHalfFull() ? mostBytes - mostBytes / 4 : mostBytes);
+    }
+
+    /** Whether the deferrals would fit the share with those of this message. */
+    boolean hasRoomToDefer(MessageOutline outline) {
+        return keys.deferredBytes() + bytesToDefer(outline) <= mostBytes;
+    }
+
+    private long bytesToDefer(MessageOutline outline) {
+        long bytes = 0;
+        for (String key : outline.orderKeys()) bytes += keys.isDeferred(key) ? 0 : OrderKeys.heapBytes(key);
+        return bytes;
+    }
+
     /** The message that lacks its keys, if there is room for them. */
     @Nullable
     OpenMessage awaitingKeys() {
@@ -119,8 +135,7 @@ final class MemoryShare {
 
         /** For a message that has a key in use. */
         boolean admitsDeferralOf(MessageOutline outline) {
-            long bytes = 0;
-            for (String key : outline.orderKeys()) bytes += keys.isDeferred(key) ? 0 : OrderKeys.heapBytes(key);
+            long bytes = bytesToDefer(outline);
             if (fits(bytes)) return true;
             obstacle = obstacleTo(outline, bytes);
             return false;

@@ -1,5 +1,7 @@
 package io.kestrel.node.consumer;
 
+import static io.kestrel.node.consumer.MessageFetcher.await;
+
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerDefinition;
@@ -12,32 +14,22 @@ import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
-import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
-import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Any node's side of consumers. The leader says which positions a worker gets, and this node reads those events from its own log. */
 public final class NodeConsumers implements Consumers {
-    private static final Duration LONGEST_WAIT = Duration.ofMillis(250);
-    private static final Duration GIVE_BACK_TIMEOUT = Duration.ofSeconds(1);
-    /** Well within what a gRPC client takes by default. */
-    private static final long ANSWER_BYTES = Math.min(HeapLimits.PAGE_BYTES, 1 << 20);
-
     private static final int PARKED_AT_ONCE = 1000;
     /** The largest, as objects and in an answer. */
     private static final int DECODED_QUERY_BYTES = 80 * Limits.QUERY_NAMES;
@@ -45,6 +37,7 @@ public final class NodeConsumers implements Consumers {
     private final DealerCalls leader;
     private final DealerLink link;
     private final Reads reads;
+    private final MessageFetcher fetcher;
     private final ConsumerMonitor monitor;
 
     /** @param ownDealer gives null unless this node leads */
@@ -57,6 +50,7 @@ public final class NodeConsumers implements Consumers {
         this.link = new DealerLink(host, network, ownDealer);
         this.leader = new DealerCalls(link);
         this.reads = reads;
+        this.fetcher = new MessageFetcher(leader, reads);
         this.monitor = monitor;
     }
 
@@ -110,33 +104,31 @@ public final class NodeConsumers implements Consumers {
 
     @Override
     public List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller) {
-        long waitNanos = Math.min(Math.min(wait.toNanos(), LONGEST_WAIT.toNanos()), caller.nanosLeft() / 4);
-        List<Dealt> dealt = leader.receive(consumer, max, ANSWER_BYTES, waitNanos, caller);
-        try {
-            return dealt.isEmpty() ? List.of() : fetch(consumer, dealt, caller);
-        } catch (UnavailableException failure) {
-            // Or they would wait out their time, and lose an attempt, for this node's fault.
-            List<Lease> leases = dealt.stream().map(Dealt::lease).toList();
-            leader.settle(consumer, leases, Nack.UNHANDLED, Caller.within(caller.client(), GIVE_BACK_TIMEOUT));
-            throw failure;
-        }
+        return fetcher.receive(consumer, max, wait, caller);
     }
 
-    private List<ConsumerMessage> fetch(String consumer, List<Dealt> dealt, Caller caller) {
-        // Unlike a page, a message cannot be cut short, so it is charged for before it is read.
-        long bytes = dealt.stream().mapToLong(Dealt::eventBytes).sum();
-        if (!AnswerSize.tryCharge(caller.charge(), bytes)) throw Unavailable.overloaded();
-        List<StoredEvent> events =
-                await(reads.appends(dealt.stream().map(Dealt::positions).toList(), caller));
-        List<ConsumerMessage> messages = new ArrayList<>(dealt.size());
-        int from = 0;
-        for (Dealt one : dealt) {
-            int to = from + one.positions().length;
-            messages.add(new ConsumerMessage(
-                    new Receipt(consumer, one.lease().toReceipt()), one.attempt(), events.subList(from, to)));
-            from = to;
-        }
-        return messages;
+    @Override
+    public void confirmHandOver(String consumer, List<ConsumerMessage> messages) {
+        leader.confirmHandOver(consumer, leases(messages));
+    }
+
+    @Override
+    public void giveBack(String consumer, List<ConsumerMessage> messages) {
+        leader.giveBack(consumer, leases(messages));
+    }
+
+    private static List<Lease> leases(List<ConsumerMessage> messages) {
+        return messages.stream()
+                .map(message -> Lease.parse(message.receipt().token()))
+                .toList();
+    }
+
+    @Override
+    public boolean holds(Receipt receipt, Caller caller) {
+        if (link.awaitsUpgrade())
+            throw new UnavailableException(
+                    "checking a receipt needs every voter to be upgraded first", Duration.ofSeconds(1));
+        return leader.holds(receipt, caller);
     }
 
     @Override
@@ -179,13 +171,5 @@ public final class NodeConsumers implements Consumers {
     @Override
     public void requireAvailable() {
         link.requireAvailable();
-    }
-
-    private static <T> T await(CompletableFuture<T> answer) {
-        try {
-            return answer.join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-        }
     }
 }

@@ -5,11 +5,12 @@ package io.kestrel.node.consumer;
  *
  * <pre>
  * BLOCKED -> READY      it is the first on each of its order keys
- * READY   -> LEASED     a worker has received it
+ * READY   -> LEASED     a node has taken it for a worker
  * LEASED  -> READY      its time is up, or it was given back. After its time the receipt still holds, until the next is made.
  * LEASED  -> DELAYED    it was given back with a delay, after which it is READY
  * LEASED  -> SETTLING   it was acknowledged or parked. It keeps its order keys until that has committed, and is then forgotten.
  * LEASED  -> HELD       a strict consumer has parked it. It keeps its order keys, and is READY once it is replayed.
+ * any     -> SPENT      in place of READY or DELAYED, if maxAttempts has been lowered to its failures. It is about to be parked.
  * </pre>
  */
 final class OpenMessage {
@@ -18,8 +19,18 @@ final class OpenMessage {
         READY,
         LEASED,
         DELAYED,
+        SPENT,
         HELD,
         SETTLING
+    }
+
+    /** How far the newest delivery has come. Only one that has reached a worker is an attempt. */
+    enum Delivery {
+        /** Its node has not said that it has handed the message on. */
+        OFFERED,
+        HANDED_OVER,
+        /** It has been counted as a failed attempt. */
+        TIMED_OUT
     }
 
     static final long NO_RECEIPT = 0;
@@ -32,12 +43,15 @@ final class OpenMessage {
     /** On how many of its order keys another message comes first. */
     int keysAwaited;
 
+    Delivery delivery = Delivery.OFFERED;
     int failures;
     /** It keeps timing out, so it may be what kills its workers. */
     boolean isSuspect;
     /** Of the one receipt that holds for it. */
     long serial = NO_RECEIPT;
-    /** While it is LEASED or DELAYED. */
+    /** It may not go out before it is due. After a change of leader, such a message can be BLOCKED by a replayed one. */
+    boolean hasDelay;
+    /** While it is LEASED or has a delay. */
     long dueNanos;
 
     OpenMessage(MessageOutline outline) {

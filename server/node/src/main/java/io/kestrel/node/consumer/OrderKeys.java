@@ -60,6 +60,19 @@ final class OrderKeys {
         }
     }
 
+    /** Takes a waiting message out of its lines. Returns false, and does nothing, if another stands behind it. */
+    boolean withdraw(OpenMessage message) {
+        for (String key : message.outline.orderKeys()) {
+            if (!Objects.requireNonNull(lines.get(key)).getLast().equals(message)) return false;
+        }
+        for (String key : message.outline.orderKeys()) {
+            ArrayDeque<OpenMessage> line = Objects.requireNonNull(lines.get(key));
+            line.removeLast();
+            if (line.isEmpty()) lines.remove(key);
+        }
+        return true;
+    }
+
     int lineLength(String key) {
         return lines.get(key) instanceof ArrayDeque<OpenMessage> line ? line.size() : 0;
     }

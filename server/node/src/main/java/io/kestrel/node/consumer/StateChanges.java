@@ -2,6 +2,7 @@ package io.kestrel.node.consumer;
 
 import io.kestrel.model.ParkedMessage;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Takes what has changed in a consumer's durable state. All that one call of {@link Dispatcher#takeChanges} gives must commit together. */
@@ -12,8 +13,11 @@ interface StateChanges {
     /** About what a row takes in a batch, without any text. */
     int ROW_BYTES = 64;
 
-    /** @param held whether a strict consumer has parked it */
-    record Entry(long position, int failures, boolean held) {}
+    /**
+     * @param held whether a strict consumer has parked it
+     * @param dueNanos when the delay of its nack ends
+     */
+    record Entry(long position, int failures, boolean held, OptionalLong dueNanos) {}
 
     void progress(ConsumerProgress progress);
 

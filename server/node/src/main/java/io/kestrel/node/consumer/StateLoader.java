@@ -33,7 +33,7 @@ final class StateLoader {
         /** The messages at the first few of these positions. */
         List<MessageOutline> outline(long[] positions);
 
-        /** Whether the deferrals can be read as they were last {@linkplain #record recorded}. */
+        /** Whether the deferrals and the pages can be read as they were last {@linkplain #record recorded}. */
         boolean hasCurrentDeferrals();
 
         /** Those after a key, up to so much heap, but at least one. */
@@ -60,6 +60,8 @@ final class StateLoader {
     private final Lock lock;
     private Stage stage = Stage.MESSAGES;
     private long nextPage;
+    /** Null until the dispatcher is first clogged. */
+    private @Nullable StoredBacklog backlog;
 
     /** The last key that this pass has dealt with. Null between passes. */
     private @Nullable String passed;
@@ -85,7 +87,7 @@ final class StateLoader {
     /** Returns whether it could go on at once. */
     boolean step(Store store) {
         return switch (stage) {
-            case MESSAGES -> restoreMessages(store);
+            case MESSAGES -> store.hasCurrentDeferrals() && restoreMessages(store);
             case DEFERRALS ->
                 store.hasCurrentDeferrals() && (passed == null ? beginPass(store) : goOnWithPass(passed, store));
             case DONE -> false;
@@ -93,10 +95,13 @@ final class StateLoader {
     }
 
     private boolean restoreMessages(Store store) {
+        if (backlog != null && !backlog.isDone()) return unclog(store);
         do {
-            long[] positions = locked(dispatcher::unrestored);
+            long[] positions = locked(dispatcher::unrestored).stream()
+                    .mapToLong(StateChanges.Entry::position)
+                    .toArray();
             if (positions.length > 0) {
-                if (!locked(dispatcher::hasRoomToRestore)) return false;
+                if (!locked(dispatcher::hasRoomToRestore)) return locked(dispatcher::isClogged) && unclog(store);
                 List<MessageOutline> outlines = store.outline(positions);
                 change(() -> dispatcher.reopen(outlines));
                 continue;
@@ -111,6 +116,31 @@ final class StateLoader {
             nextPage = Dispatcher.pageOf(page.getFirst().position()) + StateChanges.PAGE_POSITIONS;
         } while (!store.isTimeUp());
         return true;
+    }
+
+    /** The ends of the stuck keys' lines are still in the index, so those are deferred first. */
+    private boolean unclog(Store store) {
+        if (backlog == null) backlog = new StoredBacklog(dispatcher, lock, nextPage - StateChanges.PAGE_POSITIONS);
+        try {
+            while (!backlog.isDone()) {
+                backlog.step(store);
+                if (store.isTimeUp() || locked(dispatcher::unrecordedBytes) >= LENT_BYTES) return true;
+            }
+            change(dispatcher::unclog);
+            return true;
+        } finally {
+            evictDeferrals(store);
+        }
+    }
+
+    private void evictDeferrals(Store store) {
+        change(() -> {
+            if (dispatcher.hasUnrecordedDeferrals()) {
+                hasChangedDeferrals = true;
+                store.record();
+            }
+            dispatcher.evictDeferrals();
+        });
     }
 
     private boolean beginPass(Store store) {
@@ -150,13 +180,7 @@ final class StateLoader {
             if (next.isLast()) passed = null;
             return true;
         } finally {
-            change(() -> {
-                if (dispatcher.hasUnrecordedDeferrals()) {
-                    hasChangedDeferrals = true;
-                    store.record();
-                }
-                dispatcher.evictDeferrals();
-            });
+            evictDeferrals(store);
         }
     }
 

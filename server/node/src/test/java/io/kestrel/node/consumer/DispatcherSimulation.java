@@ -40,8 +40,17 @@ final class DispatcherSimulation {
     private final TreeMap<String, Long> deferred = new TreeMap<>();
     private final ArrayDeque<Commit> inFlight = new ArrayDeque<>();
     private final Map<Long, Lease> newestLease = new HashMap<>();
-    private final ConsumerDefinition definition;
+    /** How often each message has reached a worker. */
+    private final Map<Long, Integer> handOvers = new HashMap<>();
+    /** By the nacks that have committed. */
+    private final Map<Long, Long> notBeforeNanos = new HashMap<>();
+
+    private List<Runnable> nacks = new ArrayList<>();
+    private ConsumerDefinition definition;
     private long mostBytes;
+    /** Under this leader. */
+    private long largestShare;
+
     private StateLoader loader;
     private boolean isLoading;
     private @Nullable Commit evicted;
@@ -64,7 +73,9 @@ final class DispatcherSimulation {
     long append(int events, boolean goesAlone, String... keys) {
         long[] positions = LongStream.rangeClosed(head + 1, head + events).toArray();
         head += events + 1;
-        log.put(positions[0], new MessageOutline(new EventPositions(positions), List.of(keys), goesAlone, 100));
+        log.put(
+                positions[0],
+                new MessageOutline(new EventPositions(positions), List.of(keys), goesAlone, 100 * events));
         unacknowledged.add(positions[0]);
         for (String key : keys)
             unacknowledgedByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(positions[0]);
@@ -75,6 +86,8 @@ final class DispatcherSimulation {
     void changeLeader() {
         inFlight.clear();
         newestLease.clear();
+        nacks = new ArrayList<>();
+        largestShare = mostBytes;
         acknowledged = new ArrayList<>();
         dispatcher = new Dispatcher(definition, progress, mostBytes, ++leaders << 32);
         loader = new StateLoader(dispatcher, new ReentrantLock());
@@ -88,7 +101,17 @@ final class DispatcherSimulation {
     }
 
     void growShareTo(long bytes) {
-        mostBytes = Math.max(mostBytes, bytes);
+        resizeShare(Math.max(mostBytes, bytes));
+    }
+
+    void resizeShare(long bytes) {
+        mostBytes = bytes;
+        largestShare = Math.max(largestShare, bytes);
+        dispatcher.adjust(definition, mostBytes, 0);
+    }
+
+    void allowAttempts(int most) {
+        definition = definition.maxAttempts(most);
         dispatcher.adjust(definition, mostBytes, 0);
     }
 
@@ -165,6 +188,7 @@ final class DispatcherSimulation {
         var stored = new Stored(most);
         if (log.get(dispatcher.awaitingKeys()) instanceof MessageOutline whole) dispatcher.giveKeys(whole);
         isLoading = loader.step(stored);
+        if (loader.isDone()) dispatcher.unclog();
         if (dispatcher.keyToRefill() instanceof String key) {
             var found = stored.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
             dispatcher.refill(key, found.messages(), found.searchedThrough());
@@ -177,17 +201,37 @@ final class DispatcherSimulation {
             dispatcher.advance(
                     found, found.size() < most ? head : found.getLast().last());
         }
-        assertThat(dispatcher.heapBytes()).isLessThan(2 * mostBytes + slackBytes);
+        dispatcher.onTime(nowNanos);
+        assertThat(dispatcher.heapBytes()).isLessThan(2 * largestShare + slackBytes);
     }
 
     List<Dealt> deal(int most) {
-        List<Dealt> dealt = dispatcher.deal(most, Long.MAX_VALUE, nowNanos);
+        List<Dealt> dealt = offer(most, Long.MAX_VALUE);
+        dealt.forEach(one -> handOver(one.lease(), true));
+        return dealt;
+    }
+
+    void handOver(Lease lease, boolean leaderHears) {
+        handOvers.merge(lease.position(), 1, Integer::sum);
+        if (leaderHears) dispatcher.renew(lease, true, nowNanos);
+    }
+
+    /** To a node, which may never hand them on. */
+    List<Dealt> offer(int most, long largestBytes) {
+        List<Dealt> dealt = dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, true), nowNanos);
         for (Dealt one : dealt) {
             long position = one.positions()[0];
             assertThat(unacknowledged.contains(position))
                     .as("%d is dealt after its acknowledgement", position)
                     .isTrue();
             assertThat(one.attempt()).isBetween(1, definition.maxAttempts());
+            assertThat(one.attempt() - 1)
+                    .as("attempts at %d", position)
+                    .isLessThanOrEqualTo(handOvers.getOrDefault(position, 0));
+            assertThat((long) one.eventBytes()).isLessThanOrEqualTo(largestBytes);
+            assertThat(nowNanos)
+                    .as("the delay of %d", position)
+                    .isGreaterThanOrEqualTo(notBeforeNanos.getOrDefault(position, 0L));
             if (!mayBePassed(position)) requireItsTurn(Objects.requireNonNull(log.get(position)));
             newestLease.put(position, one.lease());
         }
@@ -219,8 +263,10 @@ final class DispatcherSimulation {
     }
 
     void fail(Lease lease, Duration delay) {
-        if (dispatcher.giveBack(lease, Nack.failed("no", delay), nowNanos))
-            assertThat(newestLease.remove(lease.position())).isEqualTo(lease);
+        if (!dispatcher.giveBack(lease, Nack.failed("no", delay), nowNanos)) return;
+        assertThat(newestLease.remove(lease.position())).isEqualTo(lease);
+        long dueNanos = nowNanos + delay.toNanos();
+        nacks.add(() -> notBeforeNanos.put(lease.position(), dueNanos));
     }
 
     void pass(long seconds) {
@@ -229,7 +275,8 @@ final class DispatcherSimulation {
     }
 
     void propose() {
-        List<Runnable> changes = new ArrayList<>();
+        List<Runnable> changes = nacks;
+        nacks = new ArrayList<>();
         var settled = dispatcher.takeChanges(new StateChanges() {
             @Override
             public void progress(ConsumerProgress next) {
@@ -249,6 +296,8 @@ final class DispatcherSimulation {
             @Override
             public void parked(long position, @Nullable ParkedMessage message, long duringReplay) {
                 changes.add(() -> parked.compute(position, (_, _) -> message));
+                if (message != null) assertThat(message.attempts()).isBetween(1, handOvers.getOrDefault(position, 0));
+                changes.add(() -> notBeforeNanos.remove(position));
                 changes.add(() -> everParked.add(position));
             }
         });

@@ -107,7 +107,7 @@ class DispatcherTest {
         assertThat(world.unacknowledged).containsExactly(stuck, wide, behind);
     }
 
-    private static void appendAtRandom(DispatcherSimulation world, int fans, SplittableRandom random) {
+    static void appendAtRandom(DispatcherSimulation world, int fans, SplittableRandom random) {
         if (random.nextInt(200) == 0) world.append(3, true);
         else
             world.append(
