@@ -70,7 +70,27 @@ public record Ancestor(
 
     /** @param checkpoint the furthest position of this history that the reader has dealt with */
     public boolean allowsReader(Position checkpoint) {
-        return followers != Followers.NOBODY && !checkpoint.isAfter(sharedThrough);
+        return allowsReader(checkpoint, 0);
+    }
+
+    /** @param term of an entry that this history committed at or after the checkpoint, or 0 */
+    public boolean allowsReader(Position checkpoint, long term) {
+        return followers != Followers.NOBODY && keptOf(checkpoint, term).equals(checkpoint);
+    }
+
+    /**
+     * How much of this history, up to {@code seen}, is proved to be the same in the cluster's. No disk can prove the last commits
+     * before a power cut, so beyond {@code sharedThrough} the caller brings the proof. Two logs that each have an entry of one
+     * term at or after a position are both that leader's log up to there.
+     *
+     * @param term of an entry that this history committed at or after {@code seen}, or 0
+     */
+    public Position keptOf(Position seen, long term) {
+        Position proved = sharedThrough;
+        for (TermEnd end : terms) {
+            if (end.term == term && end.position.isAfter(proved)) proved = end.position;
+        }
+        return seen.isAfter(proved) ? proved : seen;
     }
 
     /**
@@ -85,16 +105,8 @@ public record Ancestor(
                         .noneMatch(each -> seen.isAfter(each.fork.position));
     }
 
-    /**
-     * No disk can prove the last commits before a power cut, so beyond {@code sharedThrough} the client brings the proof. Two
-     * logs that each have an entry of one term at or after a position are both that leader's log up to there. A node of the
-     * previous release lists no terms, which leaves the operator's word.
-     *
-     * @param term of an entry that was committed at or after {@code seen}
-     */
+    /** As {@link #keptOf} proves. A node of the previous release lists no terms, which leaves the operator's word. */
     public boolean confirms(Position seen, long term) {
-        return !seen.isAfter(sharedThrough)
-                || terms.isEmpty()
-                || terms.stream().anyMatch(end -> end.term == term && !seen.isAfter(end.position));
+        return terms.isEmpty() || keptOf(seen, term).equals(seen);
     }
 }

@@ -167,6 +167,14 @@ public final class KestrelClient implements AutoCloseable {
         return async.positionIn(history, position);
     }
 
+    /**
+     * The term of an entry that was committed at or after all that this client has seen. Store it beside a checkpoint, for
+     * {@link Ancestor#allowsReader(Position, long)}. It is 0 if no node has said, or if that is not the present {@link #history}.
+     */
+    public long termIn(UUID history) {
+        return route.pin.termIn(history);
+    }
+
     public ClientStats stats() {
         return async.stats();
     }

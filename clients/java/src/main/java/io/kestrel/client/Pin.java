@@ -29,7 +29,7 @@ final class Pin {
     private volatile @Nullable List<Ancestor> ancestors;
 
     /** Of an entry that was committed at or after {@link #lastSeen}, or 0 if the node did not say. */
-    private long lastSeenTerm;
+    private volatile long lastSeenTerm;
 
     /**
      * The history of every position that a caller passes without one, if that is not the pinned one. That this client has
@@ -59,6 +59,12 @@ final class Pin {
 
     long lastSeen() {
         return lastSeen;
+    }
+
+    /** The history is read last, since a term of the next one comes only after the move. */
+    long termIn(UUID named) {
+        long term = lastSeenTerm;
+        return named.equals(history) ? term : 0;
     }
 
     void see(long position, long term) {

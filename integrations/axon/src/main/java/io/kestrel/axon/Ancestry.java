@@ -3,6 +3,7 @@ package io.kestrel.axon;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.axonframework.eventsourcing.eventstore.EventStoreException;
 
 /** The ancestors of each history that a client has been in. They never change, so a node is asked only once. */
 final class Ancestry {
@@ -39,6 +41,21 @@ final class Ancestry {
         }
         if (known.get(history) instanceof List<Ancestor> ancestors) return Ancestor.named(earlier, ancestors);
         throw new UnavailableException("no ready node has said where history " + history + " came from", RETRY_AFTER);
+    }
+
+    /** May block. Throws unless the token's reader may carry on in that history. */
+    void requireValid(KestrelTrackingToken token, UUID history) {
+        token.checkpoints().forEach((earlier, checkpoint) -> {
+            long position = checkpoint.getGlobalIndex();
+            // The start is the same in all.
+            if (earlier.equals(history) || position <= 0) return;
+            if (find(earlier, history)
+                    .filter(ancestor -> ancestor.allowsReader(Position.of(position), checkpoint.getTerm()))
+                    .isPresent()) return;
+            throw new EventStoreException(
+                    "This token is at position %d of history %s, but the cluster's history is %s. Check the address. After a restore or a loss, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
+                            .formatted(position, earlier, history));
+        });
     }
 
     private static boolean isBefore(UUID earlier, UUID later, NodeStatus status) {

@@ -1,6 +1,10 @@
 package io.kestrel.axon;
 
-import io.kestrel.model.Ancestor;
+import static java.util.Comparator.naturalOrder;
+import static java.util.function.BinaryOperator.maxBy;
+import static java.util.stream.Collectors.toMap;
+
+import io.kestrel.model.Position;
 import java.beans.ConstructorProperties;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,27 +25,44 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     private final UUID history;
+    private final long term;
+    private final Map<UUID, Long> forks;
 
     /** Null in a token that was stored. Axon compares those with tokens that come from the engine, which have it. */
     private final transient @Nullable Ancestry ancestry;
 
-    /** Axon opens one stream for all segments, from their lower bound. This is how far the furthest has come, by history. */
-    private final transient @Nullable Map<UUID, Long> furthest;
+    /** Axon opens one stream for all segments, from their lower bound. These are the tokens of the furthest, by history. */
+    private final transient @Nullable Map<UUID, KestrelTrackingToken> furthest;
+
+    /** Only a replay asks whether a new token covers the old one, and it asks that first. */
+    private transient volatile boolean isReplayedUpTo;
 
     public KestrelTrackingToken(UUID history, long globalIndex) {
-        this(history, globalIndex, null, null);
+        this(history, globalIndex, null, null, null);
     }
 
-    /** @param committedMillis only in tokens that an earlier release stored */
-    @ConstructorProperties({"history", "globalIndex", "committedMillis"})
-    public KestrelTrackingToken(UUID history, long globalIndex, @Nullable Long committedMillis) {
-        this(history, globalIndex);
+    /** For a converter. Only a token that an earlier release stored has {@code committedMillis}, and it has no term or forks. */
+    @ConstructorProperties({"history", "globalIndex", "committedMillis", "term", "forks"})
+    public KestrelTrackingToken(
+            UUID history,
+            long globalIndex,
+            @Nullable Long committedMillis,
+            @Nullable Long term,
+            @Nullable Map<UUID, Long> forks) {
+        this(history, globalIndex, term == null ? 0 : term, forks == null ? Map.of() : forks, null, null);
     }
 
     KestrelTrackingToken(
-            UUID history, long globalIndex, @Nullable Ancestry ancestry, @Nullable Map<UUID, Long> furthest) {
+            UUID history,
+            long globalIndex,
+            long term,
+            Map<UUID, Long> forks,
+            @Nullable Ancestry ancestry,
+            @Nullable Map<UUID, KestrelTrackingToken> furthest) {
         super(globalIndex);
         this.history = Objects.requireNonNull(history);
+        this.term = term;
+        this.forks = Map.copyOf(forks);
         this.ancestry = ancestry;
         this.furthest = furthest;
     }
@@ -50,45 +71,79 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         return history;
     }
 
-    /** Each position that must still mean the same, if a stream is to begin at this token. */
-    Map<UUID, Long> checkpoints() {
-        return furthest == null ? Map.of(history, getGlobalIndex()) : furthest;
+    /** Of an entry that was committed at or after its position, or 0. It proves that a vouch has kept that position. */
+    public long getTerm() {
+        return term;
     }
 
-    /** @throws EventStoreException for tokens of two histories that have no fork point, since their positions prove nothing */
+    /** How far each ancestor of its history is the same as that. A restored backup may be of one of them. */
+    public Map<UUID, Long> getForks() {
+        return forks;
+    }
+
+    /** Each token whose position must still mean the same, if a stream is to begin at this one. */
+    Map<UUID, KestrelTrackingToken> checkpoints() {
+        return furthest == null ? Map.of(history, this) : furthest;
+    }
+
+    private Map<UUID, Long> checkpointPositions() {
+        return checkpoints().values().stream().collect(toMap(token -> token.history, token -> token.getGlobalIndex()));
+    }
+
+    /** @throws EventStoreException if the two histories have no fork point, or this token may not carry on without a reset */
     @Override
     public boolean covers(@Nullable TrackingToken other) {
         if (!(other instanceof KestrelTrackingToken token)
                 || token.history.equals(history)
                 || Math.min(getGlobalIndex(), token.getGlobalIndex()) <= 0
                 || (ancestry == null && token.ancestry == null)) return super.covers(other);
-        if (placeOf(token).orElse(null) instanceof Long theirs) return getGlobalIndex() >= theirs;
-        if (token.placeOf(this).orElse(null) instanceof Long own) return own >= token.getGlobalIndex();
+        if (placeOf(token).orElse(null) instanceof Long theirs) {
+            token.isReplayedUpTo = true;
+            return getGlobalIndex() >= theirs;
+        }
+        if (token.placeOf(this).orElse(null) instanceof Long own) {
+            // Axon shows the engine no token while any segment is at its start, so this is the only check of the
+            // others.
+            if (!isReplayedUpTo) Objects.requireNonNull(token.ancestry).requireValid(this, token.history);
+            return own >= token.getGlobalIndex();
+        }
         throw new EventStoreException(
                 "No fork point is known between %s and %s, so replays cannot be told from new events. Reset the processor from a token of the new history, at its old position or at the last that was kept, whichever is lower. See docs/integrations.md."
                         .formatted(this, token));
     }
 
-    /** How far into this token's history the reader of an ancestor's token has seen. */
-    private Optional<Long> placeOf(KestrelTrackingToken earlier) {
+    /** How far into this token's history the reader of a related history's token has seen. */
+    private Optional<Long> placeOf(KestrelTrackingToken other) {
         if (ancestry == null) return Optional.empty();
-        return ancestry.find(earlier.history, history)
-                .map(Ancestor::sharedThrough)
-                .map(shared -> Math.min(shared.value(), earlier.getGlobalIndex()));
+        long seen = other.getGlobalIndex();
+        Optional<Long> inAnAncestor = keptOf(ancestry, other.history, seen, other.term);
+        // The token of a running engine is not the one that was left behind.
+        if (inAnAncestor.isPresent() || other.ancestry != null) return inAnAncestor;
+        return other.forks.entrySet().stream()
+                .flatMap(fork -> keptOf(ancestry, fork.getKey(), Math.min(seen, fork.getValue()), 0).stream())
+                .max(Long::compare);
+    }
+
+    private Optional<Long> keptOf(Ancestry known, UUID earlier, long seen, long seenTerm) {
+        if (earlier.equals(history)) return Optional.of(seen);
+        return known.find(earlier, history)
+                .map(ancestor -> ancestor.keptOf(Position.of(seen), seenTerm).value());
     }
 
     @Override
     public TrackingToken lowerBound(TrackingToken other) {
         if (!(other instanceof KestrelTrackingToken token)) return super.lowerBound(other);
-        Map<UUID, Long> both = new HashMap<>(checkpoints());
-        token.checkpoints().forEach((id, position) -> both.merge(id, position, Math::max));
+        Map<UUID, KestrelTrackingToken> both = new HashMap<>(checkpoints());
+        token.checkpoints().forEach((id, theirs) -> both.merge(id, theirs, maxBy(naturalOrder())));
         KestrelTrackingToken lower = token.getGlobalIndex() < getGlobalIndex() ? token : this;
-        return new KestrelTrackingToken(lower.history, lower.getGlobalIndex(), lower.ancestry, Map.copyOf(both));
+        return new KestrelTrackingToken(
+                lower.history, lower.getGlobalIndex(), lower.term, lower.forks, lower.ancestry, Map.copyOf(both));
     }
 
     @Override
     public KestrelTrackingToken offsetBy(int offset) {
-        return new KestrelTrackingToken(history, getGlobalIndex() + offset, ancestry, null);
+        return new KestrelTrackingToken(
+                history, getGlobalIndex() + offset, offset > 0 ? 0 : term, forks, ancestry, null);
     }
 
     /** A bound that takes in a further checkpoint differs, so that Axon opens its stream again, and the engine checks it. */
@@ -97,7 +152,7 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         return other instanceof KestrelTrackingToken token
                 && token.history.equals(history)
                 && token.getGlobalIndex() == getGlobalIndex()
-                && token.checkpoints().equals(checkpoints());
+                && token.checkpointPositions().equals(checkpointPositions());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.kestrel.axon;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
@@ -85,7 +86,11 @@ final class Translation {
 
     /** Once a node has answered, by when the client knows the history. */
     TrackingToken token(Position lastSeen) {
-        return new KestrelTrackingToken(client.history().orElseThrow(), lastSeen.value(), ancestry, null);
+        UUID history = client.history().orElseThrow();
+        Map<UUID, Long> forks = new HashMap<>();
+        for (Ancestor ancestor : client.ancestors())
+            forks.put(ancestor.history(), ancestor.sharedThrough().value());
+        return new KestrelTrackingToken(history, lastSeen.value(), client.termIn(history), forks, ancestry, null);
     }
 
     /** For a number that has come from this client's answers, and not from storage. */
@@ -99,17 +104,7 @@ final class Translation {
 
     /** May block. Throws unless the token's reader may carry on in the history that a node has answered from. */
     void requireValid(KestrelTrackingToken token) {
-        UUID history = client.history().orElseThrow();
-        token.checkpoints().forEach((earlier, position) -> {
-            // The start is the same in all.
-            if (earlier.equals(history) || position <= 0) return;
-            if (ancestry.find(earlier, history)
-                    .filter(ancestor -> ancestor.allowsReader(Position.of(position)))
-                    .isPresent()) return;
-            throw new EventStoreException(
-                    "This token is at position %d of history %s, but the cluster's history is %s. Check the address. After a restore or a loss, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
-                            .formatted(position, earlier, history));
-        });
+        ancestry.requireValid(token, client.history().orElseThrow());
     }
 
     private static String orElse(@Nullable String given, String otherwise) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
@@ -284,14 +285,7 @@ class EngineTest {
             TrackingToken latest = engine.latestToken(null).join();
 
             for (TrackingToken seen : List.of(streamed, latest)) {
-                TrackingToken token = ReplayToken.createReplayToken(
-                        stored(seen), restored.engine().firstToken(null).join());
-                List<Boolean> replays = new ArrayList<>();
-                for (TrackingToken next : tokensOf(restored.engine(), 3)) {
-                    token = WrappedToken.advance(token, next);
-                    replays.add(ReplayToken.isReplay(token));
-                }
-                assertThat(replays).containsExactly(true, false, false);
+                assertThat(replaysAfterAReset(restored, stored(seen), 3)).containsExactly(true, false, false);
             }
             assertStreamIsRefused(restored, stored(tokensOf(engine, 1).getFirst()));
         }
@@ -315,9 +309,56 @@ class EngineTest {
             assertStreamIsRefused(restored, old.getLast());
             assertStreamIsRefused(restored, old.getFirst().lowerBound(old.getLast()));
             assertStreamIsRefused(restored, own.lowerBound(old.getLast()));
+            // It asks only this of a segment's token while another segment has none.
+            assertThatThrownBy(() -> old.getLast().covers(own)).hasMessageContaining("After a restore");
             // Axon opens its stream again for a segment that it claims later only if the bound differs.
             assertThat(old.getFirst().lowerBound(old.getLast())).isNotEqualTo(old.getFirst());
         }
+    }
+
+    @Test
+    void aResetWorksIfTheRestoredBackupIsOlderThanTheTokensHistory() throws IOException {
+        append(AppendCondition.none(), List.of(event("Kept", seat)));
+        TrackingToken seen;
+        try (ThreeNodes later = nodes.restored(true)) {
+            later.client().append(Append.of(Event.of("Lost", "seat:" + seat.value())));
+            seen = stored(tokensOf(later.engine(), 2).getLast());
+        }
+        try (ThreeNodes restored = nodes.restored(true)) {
+            restored.client().append(Append.of(Event.of("New", "seat:" + seat.value())));
+
+            assertThat(replaysAfterAReset(restored, seen, 2)).containsExactly(true, false);
+        }
+    }
+
+    @Test
+    void aTokenCrossesAVouchThatKeptItsEventThoughNoDiskProvesThatCommitted() throws IOException {
+        Event sale = Event.of("Sold", "seat:" + seat.value());
+        try (ThreeNodes own = ThreeNodes.start()) {
+            own.client().append(Append.of(sale));
+            LocalNode leader = own.cluster().leader();
+            List<LocalNode> followers = own.cluster().allBut(leader);
+            followers.getFirst().kill();
+            own.client().append(Append.of(sale));
+            followers.getLast().kill();
+            TrackingToken seen = stored(own.translation().token(own.client().lastSeen()));
+            own.cutThePowerAndVouchFor(followers);
+            own.client().append(Append.of(Event.of("New", "seat:" + seat.value())));
+
+            assertThat(replaysAfterAReset(own, seen, 3)).containsExactly(true, true, false);
+            assertThat(firstOf(own, seen).message().type().name()).isEqualTo("New");
+        }
+    }
+
+    private List<Boolean> replaysAfterAReset(ThreeNodes cluster, TrackingToken seen, int events) {
+        TrackingToken token = ReplayToken.createReplayToken(
+                seen, cluster.engine().firstToken(null).join());
+        List<Boolean> replays = new ArrayList<>();
+        for (TrackingToken next : tokensOf(cluster.engine(), events)) {
+            token = WrappedToken.advance(token, next);
+            replays.add(ReplayToken.isReplay(token));
+        }
+        return replays;
     }
 
     private void assertStreamIsRefused(ThreeNodes cluster, TrackingToken token) {

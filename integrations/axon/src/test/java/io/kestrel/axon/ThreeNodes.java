@@ -1,5 +1,8 @@
 package io.kestrel.axon;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.Main;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
@@ -9,6 +12,8 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.BackupRestorer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,8 +68,30 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
         return startIn(dir);
     }
 
+    void cutThePowerAndVouchFor(List<LocalNode> survivors) {
+        cluster.killAllAndLoseSeals();
+        survivors.forEach(LocalNode::start);
+        for (LocalNode node : survivors) node.await("to answer", status -> true);
+        StringWriter said = new StringWriter();
+        PrintWriter to = new PrintWriter(said, true);
+        for (LocalNode node : survivors)
+            assertThat(Main.run(
+                            to, to, "member", "vouch", "--connect", node.spec().grpc()))
+                    .as(said::toString)
+                    .isZero();
+        survivors.forEach(LocalNode::awaitReady);
+    }
+
     KestrelEventStorageEngine engine() {
-        return new KestrelEventStorageEngine(client, new DelegatingEventConverter(new ChainingContentTypeConverter()));
+        return new KestrelEventStorageEngine(client, converter());
+    }
+
+    Translation translation() {
+        return new Translation(converter(), client);
+    }
+
+    private static DelegatingEventConverter converter() {
+        return new DelegatingEventConverter(new ChainingContentTypeConverter());
     }
 
     @Override

@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
  * rollback and a commit, {@link Dialect#fence} refuses each write.
  */
 record Checkpoints(String view, int version) {
+    /** An instance of the previous release moves a position and leaves its term. */
     private static final String SELECT = """
-            SELECT partition_number, log_position, history_id, owner_id, failure FROM kestrel_view_checkpoints
+            SELECT partition_number, log_position, history_id, owner_id, failure,
+            CASE WHEN term_position = log_position THEN term ELSE 0 END FROM kestrel_view_checkpoints
             WHERE view_name = ? AND view_version = ?""";
+
     private static final String ONE = " WHERE view_name = ? AND view_version = ? AND partition_number = ?";
 
     /** The marks of earlier releases begin like this too. */
@@ -36,10 +39,14 @@ record Checkpoints(String view, int version) {
 
     private static final String UNMARKED = " AND (failure IS NULL OR failure NOT LIKE '" + MARK_BEGINS + "%')";
 
-    /** @param history null until the partition is first claimed. After that only {@link #follow} changes it. */
+    /**
+     * @param term of an entry that was committed at or after the position, or 0
+     * @param history null until the partition is first claimed. After that only {@link #follow} changes it.
+     */
     record Row(
             int partition,
             Position position,
+            long term,
             @Nullable UUID history,
             @Nullable String owner,
             @Nullable String failure) {
@@ -73,14 +80,21 @@ record Checkpoints(String view, int version) {
         return "SELECT MIN(log_position)" + fromOwnRows();
     }
 
-    /** A query for the rows that have a {@link #mark}, with no parameters. */
-    String selectMarked() {
-        return "SELECT 1" + fromOwnRows() + " AND failure LIKE '" + MARK_BEGINS + "%'";
+    /**
+     * A condition with no parameters. It holds only in a transaction that has made a {@link #mark} of this version, or that
+     * runs this view's {@code onSwitch}.
+     */
+    String isOwnTransaction(Dialect dialect) {
+        return "EXISTS (SELECT 1%s AND failure = %s) OR EXISTS (SELECT 1 FROM kestrel_view_versions%s AND stage = 'SWITCHING')"
+                .formatted(fromOwnRows(), markOf(dialect), whereOwnView());
     }
 
     private String fromOwnRows() {
-        return " FROM kestrel_view_checkpoints WHERE view_name = '" + view.replace("'", "''") + "' AND view_version = "
-                + version;
+        return " FROM kestrel_view_checkpoints" + whereOwnView() + " AND view_version = " + version;
+    }
+
+    private String whereOwnView() {
+        return " WHERE view_name = '" + view.replace("'", "''") + "'";
     }
 
     /** Nothing of this version is applied until the caller's transaction ends. */
@@ -126,11 +140,13 @@ record Checkpoints(String view, int version) {
      * The last statement before the commit. It also fails if the handler has swallowed an error that doomed the transaction,
      * which PostgreSQL would otherwise roll back without a word.
      */
-    void advance(Sql sql, Dialect dialect, int partition, Position to) throws SQLException {
+    void advance(Sql sql, Dialect dialect, int partition, Position to, long term) throws SQLException {
         dialect.requireSameTransaction(sql);
-        String text = "UPDATE kestrel_view_checkpoints SET log_position = ?, failure = NULL" + ONE + " AND failure = "
-                + markOf(dialect);
-        if (sql.update(text, to.value(), view, version, partition) == 0) throw new TransactionEndedException();
+        String text =
+                "UPDATE kestrel_view_checkpoints SET log_position = ?, term_position = ?, term = ?, failure = NULL"
+                        + ONE + " AND failure = " + markOf(dialect);
+        if (sql.update(text, to.value(), to.value(), term, view, version, partition) == 0)
+            throw new TransactionEndedException();
     }
 
     /** Throws unless the transaction still has its {@link #mark}. */
@@ -159,6 +175,7 @@ record Checkpoints(String view, int version) {
         return new Row(
                 row.getInt(1),
                 Position.of(row.getLong(2)),
+                row.getLong(6),
                 history == null ? null : UUID.fromString(history),
                 row.getString(4),
                 row.getString(5));

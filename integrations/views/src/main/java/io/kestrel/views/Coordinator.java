@@ -1,17 +1,19 @@
 package io.kestrel.views;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Position;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +59,10 @@ final class Coordinator {
     /**
      * Renews the lease, and starts and stops workers to match those who hold one. While a handler hangs it gives the lease up
      * instead, unless no other instance could take over and no other writer is kept waiting.
+     *
+     * @param lineage null while this instance may have no lease. It then only ends the transactions that hang.
      */
-    void renew(Lineage lineage) {
+    void tick(@Nullable Lineage lineage) {
         abandonOverdueRetries();
         String found = null;
         try {
@@ -67,16 +71,20 @@ final class Coordinator {
                 if (standsAside) abandonOverdueWork();
                 synchronized (leaseLock) {
                     if (standsAside) leases.release(sql);
-                    else if (!closed) leases.renew(sql);
+                    else if (!closed && lineage != null) leases.renew(sql);
                 }
                 return leases.live(sql);
             });
-            stopWorkersWhoseCheckpointsHaveChanged(lineage.history());
-            found = assign(leases.peers(live), lineage.history());
-            database.reading(sql -> endTransactionsOfTheSilent(sql, live));
+            Set<String> spared = live.stream().map(Leases.Holder::instance).collect(toCollection(HashSet::new));
+            if (lineage == null) spared.add(leases.instance());
+            else {
+                stopWorkersWhoseCheckpointsHaveChanged(lineage.history());
+                found = assign(leases.peers(live), lineage.history());
+            }
+            database.reading(sql -> endTransactionsExcept(sql, spared));
             int lost = database.endLostTransactions();
             if (lost > 0) LOG.warn("{} has ended {} transactions whose connections it had lost", view, lost);
-            follow(lineage);
+            if (lineage != null) follow(lineage);
         } catch (Exception e) {
             found = Failures.describe(e);
             if (!found.equals(trouble)) LOG.warn("{} cannot renew its lease or take over: {}", view, found);
@@ -206,8 +214,7 @@ final class Coordinator {
         worker.start();
     }
 
-    private int endTransactionsOfTheSilent(Sql sql, List<Leases.Holder> live) throws SQLException {
-        var instances = live.stream().map(Leases.Holder::instance).collect(Collectors.toSet());
+    private int endTransactionsExcept(Sql sql, Set<String> instances) throws SQLException {
         int ended = database.dialect().endTransactionsExcept(sql, view.name(), instances);
         if (ended > 0) LOG.warn("{} has ended {} transactions of instances whose leases ran out", view, ended);
         return ended;

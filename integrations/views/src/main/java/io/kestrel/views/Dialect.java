@@ -29,8 +29,8 @@ sealed interface Dialect permits PostgresDialect, SqliteDialect {
     /** Whether a transaction that writes keeps all others from writing, and not only from its own rows. */
     boolean hasOneWriter();
 
-    /** Whether a failed statement can roll its whole transaction back, after which each statement commits by itself. */
-    boolean rollsBackByItself();
+    /** False only if the transaction that was begun is known to be still open. It sends nothing to the database. */
+    boolean mayHaveEnded(Connection transaction) throws SQLException;
 
     /** Comes before each piece of work, while the connection commits each statement by itself. */
     void prepare(Sql sql) throws Exception;
@@ -67,7 +67,7 @@ sealed interface Dialect permits PostgresDialect, SqliteDialect {
     long nowMillis(Sql sql) throws SQLException;
 
     /**
-     * Makes the database refuse each change of a version's table that is not in a view's transaction, if it does not yet. So
+     * Makes the database refuse each change of a version's table that is not in that version's transaction, if it does not yet. So
      * whatever a handler commits behind the view's back, through any connection, holds no such change.
      */
     void fence(Sql sql, String copy, Checkpoints version) throws SQLException;

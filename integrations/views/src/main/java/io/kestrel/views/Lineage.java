@@ -31,7 +31,7 @@ record Lineage(UUID history, List<Ancestor> ancestors) {
         UUID own = row.history();
         if (own == null || own.equals(history)) return true;
         return Ancestor.named(own, ancestors)
-                .filter(ancestor -> ancestor.allowsReader(row.position()))
+                .filter(ancestor -> ancestor.allowsReader(row.position(), row.term()))
                 .isPresent();
     }
 }

@@ -103,7 +103,7 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
             for (ParkedEvent parked : due)
                 PartitionWriter.handle(
                         view, sql, database.dialect(), partition, List.of(read(history, parked.position())));
-            Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position());
+            Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position(), checkpoint.term());
             return due.size();
         };
         return database.transaction(sql -> {

@@ -125,6 +125,7 @@ final class PartitionWorker {
             while (!isStopped()) {
                 List<Delivery> deliveries = feed.next(position, enoughEvents);
                 Position through = deliveries.get(deliveries.size() - 1).through();
+                writer.setTerm(feed.term());
                 if (!applyAll(ownEvents(deliveries), through)) return;
             }
         }

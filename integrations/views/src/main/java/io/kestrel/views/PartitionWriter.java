@@ -23,6 +23,8 @@ final class PartitionWriter {
     /** Only the owner parks events, so while this is false there is no need to look. */
     private boolean mayHaveParked;
 
+    private long term;
+
     PartitionWriter(View view, Database database, String instance, int partition, UUID history) {
         this.view = view;
         this.database = database;
@@ -38,6 +40,11 @@ final class PartitionWriter {
         mayHaveParked = true;
         return database.transaction(sql -> checkpoints.claim(sql, database.dialect(), partition, instance, history))
                 .map(Checkpoints.Row::position);
+    }
+
+    /** Of an entry that was committed at or after each position that it is given from now on. */
+    void setTerm(long latest) {
+        term = latest;
     }
 
     Attempt newAttempt() {
@@ -58,7 +65,7 @@ final class PartitionWriter {
             checkpoints.mark(sql, database.dialect(), partition);
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
             handle(view, sql, database.dialect(), partition, due);
-            checkpoints.advance(sql, database.dialect(), partition, to);
+            checkpoints.advance(sql, database.dialect(), partition, to, term);
             return true;
         };
         return database.transaction(sql -> attempt.run(sql, work));
@@ -72,7 +79,7 @@ final class PartitionWriter {
             checkpoints.mark(sql, database.dialect(), partition);
             requireRoom(parking.tags(sql, partition).size());
             parking.add(sql, partition, event, failure);
-            checkpoints.advance(sql, database.dialect(), partition, event.position());
+            checkpoints.advance(sql, database.dialect(), partition, event.position(), term);
             return true;
         });
     }

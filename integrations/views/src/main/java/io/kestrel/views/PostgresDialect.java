@@ -3,6 +3,7 @@ package io.kestrel.views;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.model.Position;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.time.OffsetDateTime;
@@ -32,10 +33,20 @@ final class PostgresDialect implements Dialect {
 
     private static final String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
 
-    /** Its state is that of a missing right, so the view parks no event for it. */
-    private static final String REFUSE = """
-            CREATE FUNCTION kestrel_view_refuse() RETURNS trigger LANGUAGE plpgsql
-            AS $$ BEGIN RAISE insufficient_privilege USING MESSAGE = '%s'; END $$""".formatted(Tables.FENCE_REFUSAL);
+    /**
+     * Its arguments are a condition, and a setting that spares the rest of the transaction the question. Its refusal has the
+     * state of a missing right, so the view parks no event for it.
+     */
+    private static final String ADMIT = """
+            CREATE FUNCTION kestrel_view_admit() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+            DECLARE admitted BOOLEAN;
+            BEGIN
+                PERFORM set_config('search_path', quote_ident(TG_TABLE_SCHEMA), true);
+                EXECUTE 'SELECT ' || TG_ARGV[0] INTO admitted;
+                IF NOT admitted THEN RAISE insufficient_privilege USING MESSAGE = '%s'; END IF;
+                PERFORM set_config(TG_ARGV[1], 'on', true);
+                RETURN NULL;
+            END $$""".formatted(Tables.FENCE_REFUSAL);
 
     private record Session(int number, String instance) {}
 
@@ -51,10 +62,10 @@ final class PostgresDialect implements Dialect {
         return false;
     }
 
-    /** After a failure it refuses every statement until the client rolls back. */
+    /** The label ends with its transaction, and the server tells the driver so unasked. */
     @Override
-    public boolean rollsBackByItself() {
-        return false;
+    public boolean mayHaveEnded(Connection transaction) throws SQLException {
+        return !String.valueOf(transaction.getClientInfo("ApplicationName")).startsWith(LABEL);
     }
 
     @Override
@@ -81,7 +92,7 @@ final class PostgresDialect implements Dialect {
     }
 
     /**
-     * Labels the transaction, for {@link #endTransactionsExcept} and {@link #fence}. Without the timeout, workers that wait for a
+     * Labels the transaction, for {@link #endTransactionsExcept} and {@link #mayHaveEnded}. Without the timeout, workers that wait for a
      * frozen instance could hold every connection, and leave none with which to end it.
      */
     @Override
@@ -108,22 +119,24 @@ final class PostgresDialect implements Dialect {
         return sql.query(text, session, arguments).get(0);
     }
 
-    /**
-     * The label ends with its transaction, whatever ends that. Instances of earlier releases set it too, so they can run
-     * beside this one. It looks first, because only a table's owner may give it a trigger, and that waits for its writers.
-     */
+    /** It looks first, because only a table's owner may give it a trigger, and that waits for its writers. */
     @Override
     public void fence(Sql sql, String copy, Checkpoints version) throws SQLException {
-        String fenced = "SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname = 'kestrel_fence'";
+        String fenced = """
+                SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname = 'kestrel_fence'
+                AND tgfoid = to_regprocedure('kestrel_view_admit()')""";
         if (!sql.query(fenced, row -> true, copy).isEmpty()) return;
-        if (sql.query("SELECT 1 WHERE to_regprocedure('kestrel_view_refuse()') IS NULL", row -> true)
+        if (sql.query("SELECT 1 WHERE to_regprocedure('kestrel_view_admit()') IS NULL", row -> true)
                         .size()
-                == 1) sql.execute(REFUSE);
+                == 1) sql.execute(ADMIT);
         sql.execute("SET LOCAL lock_timeout = '30s'");
+        sql.execute("DROP TRIGGER IF EXISTS kestrel_fence ON " + copy);
+        String admitted = "kestrel.admitted_" + UUID.randomUUID().toString().replace("-", "");
         sql.execute("""
-                CREATE TRIGGER kestrel_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s FOR EACH STATEMENT
-                WHEN (NOT starts_with(current_setting('application_name'), '%s'))
-                EXECUTE FUNCTION kestrel_view_refuse()""".formatted(copy, LABEL));
+                CREATE TRIGGER kestrel_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s FOR EACH STATEMENT
+                WHEN (current_setting('%2$s', true) IS DISTINCT FROM 'on' AND current_setting('application_name') <> '%3$s')
+                EXECUTE FUNCTION kestrel_view_admit('%4$s', '%2$s')""".formatted(
+                copy, admitted, LABEL + "repair", version.isOwnTransaction(this).replace("'", "''")));
     }
 
     /** An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. */

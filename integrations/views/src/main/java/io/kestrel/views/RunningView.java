@@ -209,9 +209,11 @@ public final class RunningView implements AutoCloseable {
     }
 
     private void keepLease() {
-        if (monitor.stage() == Stage.RETIRED || monitor.hasAnotherHistory()) coordinator.stopWorkers();
+        boolean mayRun = monitor.stage() != Stage.RETIRED && !monitor.hasAnotherHistory();
+        if (!mayRun) coordinator.stopWorkers();
         // An instance that is cut off lets its lease run out, but keeps its workers: perhaps no other can do better.
-        else if (monitor.hearsTheCluster()) Lineage.of(client).ifPresent(coordinator::renew);
+        coordinator.tick(
+                mayRun && monitor.hearsTheCluster() ? Lineage.of(client).orElse(null) : null);
     }
 
     /** One instance reports for all. A view that cannot run has no owner, so then each does. */

@@ -1,6 +1,9 @@
 package io.kestrel.views;
 
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 
 /** The four tables in which all views of a database keep their own state. */
@@ -23,6 +26,8 @@ final class Schema {
                 owner_id VARCHAR(32),
                 retired BOOLEAN NOT NULL,
                 failure VARCHAR(1024),
+                term BIGINT,
+                term_position BIGINT,
                 PRIMARY KEY (view_name, view_version, partition_number))""", """
             CREATE TABLE IF NOT EXISTS kestrel_view_leases (
                 view_name VARCHAR(64) NOT NULL,
@@ -49,13 +54,29 @@ final class Schema {
                 return true;
             });
         }
-        // Only PostgreSQL can have the tables of an earlier release.
-        if (!canSelect(database, "columns_fingerprint FROM kestrel_view_versions")) {
-            database.schemaChange(sql -> {
-                sql.execute(
-                        "ALTER TABLE kestrel_view_versions ADD COLUMN IF NOT EXISTS columns_fingerprint VARCHAR(64)");
-                return true;
-            });
+        ensureColumn(database, "kestrel_view_versions", "columns_fingerprint", "VARCHAR(64)");
+        ensureColumn(database, "kestrel_view_checkpoints", "term", "BIGINT");
+        ensureColumn(database, "kestrel_view_checkpoints", "term_position", "BIGINT");
+    }
+
+    /** For the tables of an earlier release. It looks again under the lock, since another instance may be starting too. */
+    private static void ensureColumn(Database database, String table, String column, String type) throws Exception {
+        if (database.reading(sql -> hasColumn(sql, table, column))) return;
+        database.schemaChange(sql -> {
+            if (!hasColumn(sql, table, column))
+                sql.execute("ALTER TABLE %s ADD COLUMN %s %s".formatted(table, column, type));
+            return true;
+        });
+    }
+
+    private static boolean hasColumn(Sql sql, String table, String column) throws SQLException {
+        try (Statement statement = sql.connection().createStatement();
+                ResultSet none = statement.executeQuery("SELECT * FROM " + table + " WHERE 1 = 0")) {
+            ResultSetMetaData columns = none.getMetaData();
+            for (int number = 1; number <= columns.getColumnCount(); number++) {
+                if (columns.getColumnName(number).equals(column)) return true;
+            }
+            return false;
         }
     }
 

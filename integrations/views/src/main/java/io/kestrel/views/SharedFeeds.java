@@ -73,6 +73,11 @@ final class SharedFeeds {
             this.history = history;
         }
 
+        /** It covers all that has been delivered. */
+        long term() {
+            return client.termIn(history);
+        }
+
         /**
          * Waits for consecutive deliveries that reach beyond {@code after}. The first may begin before it.
          *

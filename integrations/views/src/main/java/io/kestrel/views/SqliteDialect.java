@@ -9,7 +9,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -64,9 +63,9 @@ final class SqliteDialect implements Dialect {
         return true;
     }
 
-    /** As on a full disk, or for a constraint that says {@code ON CONFLICT ROLLBACK}. */
+    /** SQLite rolls back by itself on a full disk, or for a constraint that says {@code ON CONFLICT ROLLBACK}. */
     @Override
-    public boolean rollsBackByItself() {
+    public boolean mayHaveEnded(Connection transaction) {
         return true;
     }
 
@@ -151,15 +150,13 @@ final class SqliteDialect implements Dialect {
         return System.currentTimeMillis();
     }
 
-    /** Only the view's own transaction can see the checkpoint's mark, or the stage in which {@code onSwitch} runs. */
     @Override
     public void fence(Sql sql, String copy, Checkpoints version) throws SQLException {
-        for (String change : List.of("INSERT", "UPDATE", "DELETE")) {
-            sql.execute("""
-                    CREATE TRIGGER IF NOT EXISTS kestrel_fence_%s_%s BEFORE %s ON %s
-                    WHEN NOT EXISTS (%s) AND NOT EXISTS (SELECT 1 FROM kestrel_view_versions WHERE stage = 'SWITCHING')
-                    BEGIN SELECT RAISE(ABORT, '%s'); END""".formatted(
-                    change.toLowerCase(Locale.ROOT), copy, change, copy, version.selectMarked(), Tables.FENCE_REFUSAL));
+        for (String change : List.of("insert", "update", "delete")) {
+            String name = "kestrel_fence_" + change + "_" + copy;
+            sql.execute("DROP TRIGGER IF EXISTS " + name);
+            sql.execute("CREATE TRIGGER %s BEFORE %s ON %s WHEN NOT (%s) BEGIN SELECT RAISE(ABORT, '%s'); END"
+                    .formatted(name, change, copy, version.isOwnTransaction(this), Tables.FENCE_REFUSAL));
         }
     }
 

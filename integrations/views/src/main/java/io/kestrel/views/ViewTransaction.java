@@ -121,7 +121,7 @@ public final class ViewTransaction {
 
     /** A handler may have caught the failure that ended its transaction. */
     private void beforeStatement() throws SQLException {
-        if (dialect.rollsBackByItself()) stillOpen.run();
+        if (dialect.mayHaveEnded(connection)) stillOpen.run();
     }
 
     private void flush() throws SQLException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.postgres.PostgresServer;
 import io.kestrel.views.ViewStatus.State;
 import java.io.InputStream;
@@ -274,6 +275,27 @@ class PostgresViewTest {
                     .hasMessageContaining(Tables.FENCE_REFUSAL);
             assertThatThrownBy(() -> start(withColumns("seat VARCHAR").onEvent(this::apply)))
                     .hasMessageContaining("columns");
+        }
+
+        @Test
+        void aTriggerThatAdmitsEveryViewIsReplaced() throws Exception {
+            RunningView first = start(seats().onEvent(this::apply));
+            awaitRows(first, append("A:1"), "A:1");
+            first.close();
+            database.execute("""
+                    DROP TRIGGER kestrel_fence ON seats_v1;
+                    CREATE OR REPLACE FUNCTION kestrel_view_refuse() RETURNS trigger LANGUAGE plpgsql
+                    AS $$ BEGIN RAISE insufficient_privilege; END $$;
+                    CREATE TRIGGER kestrel_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON seats_v1
+                    FOR EACH STATEMENT WHEN (NOT starts_with(current_setting('application_name'), 'kestrel-view '))
+                    EXECUTE FUNCTION kestrel_view_refuse()""");
+
+            awaitRows(start(seats().onEvent(this::apply)), append("A:2"), "A:12");
+
+            assertThatThrownBy(() -> start(View.named("other", Query.ofTypes(type))
+                            .setUp("DELETE FROM seats_v1")
+                            .onEvent((_, _) -> {})))
+                    .hasStackTraceContaining(Tables.FENCE_REFUSAL);
         }
 
         @Test

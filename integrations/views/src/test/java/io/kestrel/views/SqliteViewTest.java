@@ -219,6 +219,29 @@ class SqliteViewTest {
         }
 
         @Test
+        void norTheApplicationWhileTheClusterIsDown() throws Exception {
+            database.execute("CREATE TABLE notes (note VARCHAR)");
+            CompletableFuture<Void> entered = new CompletableFuture<>();
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            try (TestCluster own = TestCluster.start(1)) {
+                own.append(List.of(event("A:1")));
+                View hanging = seats().onEvent((_, _) -> {
+                    own.nodes().node("n1").kill();
+                    entered.complete(null);
+                    released.join();
+                });
+                started.add(hanging.start(own.client(), database.pool()));
+                eventually().until(entered::isDone);
+
+                eventually()
+                        .ignoreExceptions()
+                        .untilAsserted(() -> database.execute("INSERT INTO notes VALUES ('own')"));
+            } finally {
+                released.complete(null);
+            }
+        }
+
+        @Test
         void aViewThatIsCatchingUpLetsTheApplicationWrite() throws Exception {
             database.execute("CREATE TABLE notes (note VARCHAR)");
             append(IntStream.range(0, 1_000).mapToObj(i -> i + ":1").toArray(String[]::new));

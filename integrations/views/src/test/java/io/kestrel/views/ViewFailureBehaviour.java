@@ -281,7 +281,7 @@ abstract class ViewFailureBehaviour extends ViewFixture {
             dialect.begin(sql, "restore", "restore");
             Checkpoints.of(view.view()).mark(sql, dialect, 0);
             sql.update("DELETE FROM seats_v1 WHERE seat = 'B'");
-            Checkpoints.of(view.view()).advance(sql, dialect, 0, first);
+            Checkpoints.of(view.view()).advance(sql, dialect, 0, first, 0);
             connection.commit();
         }
 

@@ -62,7 +62,7 @@ class ViewHistoryTest {
         closed.close();
         List<String> before = historiesIn(up);
 
-        cutThePowerAndVouch(sold);
+        cutThePowerAndVouch();
         Position last = sell("D", "A");
 
         awaitRows(running, up, last, "A1", "A4", "D2", "D3");
@@ -71,6 +71,29 @@ class ViewHistoryTest {
         eventually()
                 .until(() -> running.status().state() == State.LIVE
                         && running.status().problem() == null);
+    }
+
+    @Test
+    void soDoesOneWhoseLastSaleNoDiskProvesCommitted() throws Exception {
+        startCluster(3);
+        TestDatabase database = database("views");
+        LocalNode leader = cluster.nodes().leader();
+        KestrelClient ofTheLeader =
+                closedAfterwards(KestrelClient.builder(List.of(leader.spec().grpc()))
+                        .timeout(PATIENCE)
+                        .build());
+        RunningView before = closedAfterwards(seats.start(ofTheLeader, database.pool()));
+        awaitRows(before, database, sell("A"), "A1");
+        List<LocalNode> followers = cluster.nodes().allBut(leader);
+        followers.getFirst().kill();
+        Position sold = cluster.append(List.of(Event.of("SeatSold", "seat:D")));
+        followers.getLast().kill();
+        awaitRows(before, database, sold, "A1", "D2");
+        before.close();
+
+        cutThePowerAndVouchWithout(leader);
+
+        awaitRows(start(database), database, sell("A"), "A1", "A3", "D2");
     }
 
     @Test
@@ -98,10 +121,10 @@ class ViewHistoryTest {
     @Test
     void aClientThatWasGivenTheEarlierHistoryRetriesAParkedEventOfTheLaterOne() throws Exception {
         startCluster(3);
-        Position sold = sell("A");
+        sell("A");
         UUID earlier =
                 Objects.requireNonNull(closedAfterwards(newClient()).status().history());
-        cutThePowerAndVouch(sold);
+        cutThePowerAndVouch();
         poison.add("D3");
         Position last = sell("A", "D");
         KestrelClient client =
@@ -210,10 +233,12 @@ class ViewHistoryTest {
         assertThat(Main.run(to, to, words)).as(said::toString).isZero();
     }
 
-    private void cutThePowerAndVouch(Position sold) {
-        // A stored checkpoint crosses a vouch only if the survivors' disks prove it committed.
-        List<LocalNode> survivors = cluster.nodes().allBut(cluster.nodes().node("n3"));
-        for (LocalNode node : survivors) node.await("the sales", status -> !sold.isAfter(status.head()));
+    private void cutThePowerAndVouch() {
+        cutThePowerAndVouchWithout(cluster.nodes().node("n3"));
+    }
+
+    private void cutThePowerAndVouchWithout(LocalNode gone) {
+        List<LocalNode> survivors = cluster.nodes().allBut(gone);
         cluster.nodes().killAllAndLoseSeals();
         survivors.forEach(LocalNode::start);
         for (LocalNode node : survivors) node.await("to answer", _ -> true);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
 import java.sql.Connection;
@@ -198,6 +199,21 @@ abstract class ViewTransactionBehaviour extends ViewFixture {
         awaitRows(view, append("A:1"), "A:1");
     }
 
+    @Test
+    void norIfTheTableIsTheApplications() throws Exception {
+        AtomicInteger commits = new AtomicInteger(1);
+        RunningView view = start(notes().onEvent((_, sql) -> {
+            boolean first = commits.getAndDecrement() > 0;
+            if (first) driver.current().rollback();
+            sql.update("INSERT INTO notes VALUES ('1')");
+            sql.query("SELECT 1", _ -> true);
+            if (first) driver.current().commit();
+        }));
+
+        awaitRows(view, append("A:1"));
+        assertThat(database.select("SELECT note FROM notes")).containsExactly("1");
+    }
+
     /** The table has no trigger, so only the guard stands in the way. */
     @ParameterizedTest
     @ValueSource(strings = {"unwrap", "class", "metadata", "statement", "rows", "mapper"})
@@ -247,6 +263,32 @@ abstract class ViewTransactionBehaviour extends ViewFixture {
                     .hasStackTraceContaining(Tables.FENCE_REFUSAL)
                     .matches(refusal -> Failures.blame(refusal) == Failures.Blame.DEPLOYMENT);
         }
+        assertThat(rows()).containsExactly("A:1");
+    }
+
+    @Test
+    void norMayTheHandlerOfAnotherViewOrVersion() throws Exception {
+        awaitRows(start(seats().onEvent(this::apply)), append("A:1"), "A:1");
+
+        for (View.Builder other : List.of(
+                View.named("other", Query.ofTypes(type)), seats().version(2).switchOverManually())) {
+            RunningView view =
+                    start(other.onFailure(QUICK_PARK).onEvent((_, sql) -> sql.update("DELETE FROM seats_v1")));
+            eventually().until(() -> view.status().state() == State.STOPPED || rows().isEmpty());
+
+            assertThat(rows()).containsExactly("A:1");
+            assertThat(view.status().problem()).contains(Tables.FENCE_REFUSAL);
+        }
+    }
+
+    @Test
+    void norMayTheSwitchOfAnotherView() throws Exception {
+        awaitRows(start(seats().onEvent(this::apply)), append("A:1"), "A:1");
+        View other = View.named("other", Query.ofTypes(type))
+                .onSwitch(sql -> sql.update("DELETE FROM seats_v1"))
+                .onEvent((_, _) -> {});
+
+        assertThatThrownBy(() -> start(other)).hasStackTraceContaining(Tables.FENCE_REFUSAL);
         assertThat(rows()).containsExactly("A:1");
     }
 

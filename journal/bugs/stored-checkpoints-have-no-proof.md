@@ -1,0 +1,26 @@
+# A true vouch stopped views, and Axon's reset went wrong (WRONG13, WRONG7)
+
+The first was known by reading. Independent checks of the connectors found the others.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A view that had the last sale before a power cut had to be rebuilt, though the vouch kept that sale. | No disk proved the sale committed, and a checkpoint had no proof of its own. | The checkpoint stores the term that a running client would bring. |
+| After such a vouch and a reset, Axon sent that sale's ticket again. | The same. | So does the token. |
+| A reset failed if the restored backup was older than a vouch. | The token's history is a sibling of the cluster's, which has never heard of it. | The token stores where its history forked from each ancestor. |
+| A segment that had handled lost sales went on after a restore with no error. | While another segment has no token, Axon opens the stream from the first token, so the engine never saw the others. | The token checks itself when it is compared with one of another history, unless a replay has asked first. |
+
+A view stores the position beside the term. An instance of `d09e3105` moves only the first, and an old term with a newer
+position could prove a deposed leader's entries.
+
+The last fix rests on the order of two calls in Axon's `ReplayToken`. If that changes, the tests of resets fail. Nothing
+else tells a reset from a segment that carries on.
+
+**Tests.** `ViewHistoryTest.soDoesOneWhoseLastSaleNoDiskProvesCommitted`, whose other cases again do not wait for the
+survivors. `EngineTest`: `aTokenCrossesAVouchThatKept…`, `aResetWorksIfTheRestoredBackupIsOlder…` and
+`aProcessorCarriesOnAfterItsParentWasDeclaredDead…`. The first form of the views' test passed without the fix: it killed
+the follower only after the view had the sale, by when the follower knew of the commit. The scene still rests on a
+race, and a run that misses it passes.
+
+**Cost.** Two columns, and two fields in a token. An application on `d09e3105` cannot read such a token.
+
+**Left.** An `EventSource` and a plain subscription's stored position bring no term.

@@ -1,0 +1,23 @@
+# Another view's handler could change a view's table (WRONG12)
+
+**Found by** an independent check of views, with `views-fence-admits-other-views`.
+
+**How it showed.** On PostgreSQL, the next version's handler named the readers' SQL view, and doubled the live rows.
+Another view's handler deleted rows through a cascade.
+
+**Cause.** The trigger looked only at the start of `application_name`, which all views share. SQLite's trigger asked for
+the version's mark, but admitted the `onSwitch` of any view.
+
+**Fix.** Both databases use one condition, `Checkpoints.isOwnTransaction`: this transaction has marked a checkpoint of
+this version, or is this view's switch. PostgreSQL asks once in a transaction for each table, and keeps the answer in a
+local setting. A start replaces older triggers. Putting the version into the label would have shut out instances of
+`d09e3105` during a roll-out; they do make the same mark.
+
+**The undeclared table.** A handler that rolled back on the pool's own connection, wrote through `sql`, and committed
+there, wrote a table of the application twice. Only SQLite checked before each statement that the transaction still
+stood. PostgreSQL now does too. It costs no round trip, since the driver is told when the label ends.
+
+**Tests.** `ViewTransactionBehaviour`: `norMayTheHandlerOfAnotherViewOrVersion`, `norMayTheSwitchOfAnotherView` and
+`norIfTheTableIsTheApplications`; `PostgresViewTest.aTriggerThatAdmitsEveryViewIsReplaced`. All four failed before.
+
+**Cost.** One more query for each table that a transaction changes, inside the database. It was not measured.
