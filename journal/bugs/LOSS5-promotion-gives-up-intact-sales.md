@@ -20,5 +20,5 @@ A promotion reads the whole log, on all cores. That was not measured at full siz
 has a new archive, so nothing could mend the entry later.
 
 - A block of the archive is 16 KiB, and every entry that touches a damaged one is lost to that segment.
-- A running node's repair needs the archive intact from the hole to its anchor, which is usually the next entry.
+- [Five more cases](LOSS5-what-was-left.md) were fixed later.
 - A replica that was down from before a restore, and is promoted with the old archive, cannot know.

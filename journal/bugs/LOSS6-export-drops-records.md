@@ -14,7 +14,7 @@ fields that are not null, in any order. The guide names only `read --export`.
 **Cost.** An export with any closed key, rule or consumer has lines that are no events. An imported batch ends where an event follows a record, so such a log has
 up to as many batches as its source, and an export with ends of follow-ups gets another hash than from `d09e3105`. The speed was not measured.
 
-**Left.** Two files of `d09e3105` that end at the same event do not show whose list of rules is newer. The one that is imported last wins. What that build left out
+**Left.** Two files of `d09e3105` that end at the same event do not show whose list of rules is newer. [The import asks](older-export-undoes-newer-rules.md). What that build left out
 of its files cannot be brought back; each run says how many rules it has.
 
 **Tests.** `ExportRoundTripTest` makes random logs, and asks the source and the import the same questions. `ImportedRecordsTest` has overlaps, old files, nulls and

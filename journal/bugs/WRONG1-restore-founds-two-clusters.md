@@ -30,5 +30,4 @@ than the backup.
 
 ## Cost, and what is left
 
-A sole voter must name itself to be founded on such a folder. `promote` has no `--rules`, because the promoted logs end apart
-until `init`. A rule change that a promotion loses is set again by hand, after any follow-up that was due.
+A sole voter must name itself to be founded on such a folder. `promote` got its `--rules` [later](WRONG1-promotion-sells-before-the-rules.md).

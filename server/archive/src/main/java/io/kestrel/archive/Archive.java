@@ -121,7 +121,8 @@ public final class Archive {
     }
 
     private static ArchivedHistories historiesIn(ArchiveObjects objects) {
-        return new ArchivedHistories(objects.under("histories/"));
+        // No copy passes for whole without ends/. The name sorts before the marks there, so their listings skip it.
+        return new ArchivedHistories(objects.under("histories/"), objects.under("ends/-histories/"));
     }
 
     private static @Nullable Archive find(ArchiveObjects place) throws IOException {
@@ -183,14 +184,15 @@ public final class Archive {
     public void checkLineage() throws IOException {
         if (!hasDamagedLineage()) return;
         throw new ArchiveException(
-                ("The events are sound, but histories/%s is damaged, so a restored cluster would have another id. Leave it there, "
+                ("The events are sound, but histories/%s is damaged or missing, so a restored cluster would have another id. Leave it there, "
                                 + "and restart a voter, or run the backup again: either stores it anew.")
                         .formatted(lineages.getLast().name()));
     }
 
-    /** Stores that of {@link #history} again, if it is damaged. */
+    /** Stores that of {@link #history} again, if it is damaged or missing. */
     public void mendLineage(byte[] lineage) throws IOException {
         if (hasDamagedLineage()) historiesIn(objects).put(lineages.getLast(), lineage);
+        else if (!lineages.isEmpty()) historiesIn(objects).mark(lineages.getLast());
     }
 
     private boolean hasDamagedLineage() throws IOException {

@@ -1,16 +1,22 @@
 package io.kestrel.archive;
 
 import io.kestrel.log.compress.ByteSource;
+import io.kestrel.log.compress.DamagedBlockException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the histories that have written an archive came from. A vouch begins a new history on the same log, and that one carries the
  * archive on. There is one object for each, named {@code ANCESTORS.HISTORY}, which holds its lineage.
+ *
+ * @param marks an empty object of the same name for each, by which a copy that lacks one is noticed
  */
-record ArchivedHistories(ArchiveObjects objects) {
+record ArchivedHistories(ArchiveObjects objects, ArchiveObjects marks) {
     private static final int MOST_LINEAGE_BYTES = 1 << 20;
 
     /** @param ancestors how many it has, which orders the histories of one line */
@@ -28,14 +34,26 @@ record ArchivedHistories(ArchiveObjects objects) {
 
     /** The latest last. */
     List<Entry> list() throws IOException {
-        return objects.list(Entry::parse);
+        return Stream.concat(marks.list(Entry::parse).stream(), objects.list(Entry::parse).stream())
+                .distinct()
+                .sorted(Comparator.comparing(Entry::name))
+                .toList();
     }
 
     void put(Entry entry, byte[] lineage) throws IOException {
         objects.put(entry.name(), ByteSource.of(lineage), lineage.length);
+        mark(entry);
+    }
+
+    void mark(Entry entry) throws IOException {
+        if (!marks.list(Entry::parse).contains(entry)) marks.put(entry.name(), ByteSource.of(new byte[0]), 0);
     }
 
     byte[] lineageOf(Entry entry) throws IOException {
-        return objects.open(entry.name()).read(0, MOST_LINEAGE_BYTES);
+        try {
+            return objects.open(entry.name()).read(0, MOST_LINEAGE_BYTES);
+        } catch (NoSuchFileException missing) {
+            throw new DamagedBlockException(missing);
+        }
     }
 }

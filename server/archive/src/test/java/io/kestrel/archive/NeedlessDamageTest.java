@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,33 @@ class NeedlessDamageTest {
         assertThat(rest(new ArchiveReader(archived(), ArchiveReader.START))).isEqualTo(entries(1, 3_000));
         assertThatThrownBy(() -> rest(ArchiveReader.checking(archived(), ArchiveReader.START)))
                 .hasMessageContaining(".full.");
+    }
+
+    @Test
+    void theLogsOwnEntriesLeadToAnAnchorThatIsDamagedInTheArchive() throws IOException {
+        uploadAsOneSegment();
+        spoilAt(0.5);
+        var reader = new ArchiveReader(archived(), ArchiveReader.START);
+        assertThatThrownBy(() -> rest(reader)).isInstanceOf(ArchiveException.class);
+        int lost = (int) reader.reached().index();
+        log.damaged.add(2_900L);
+        MemoryLog forked = log.forkAfter(lost - 10, "SeatHeld").grow(20);
+
+        for (long anchor : new long[] {lost + 1, 2_901})
+            assertThat(toRepair(log).leadingTo(log.fingerprintAt(anchor), lost, lost, 1))
+                    .isEqualTo(entries(lost, lost));
+        assertThatThrownBy(() -> toRepair(forked).leadingTo(forked.fingerprintAt(lost + 1), lost, lost, 1))
+                .hasMessageContaining("is not the one");
+        log.damaged.add(lost + 1L);
+        assertThatThrownBy(() -> toRepair(log).leadingTo(log.fingerprintAt(lost + 2), lost, lost, 1))
+                .hasMessageContaining("Delete nothing");
+    }
+
+    private ArchivedEntries toRepair(MemoryLog own) throws IOException {
+        return new ArchivedEntries(
+                archived(),
+                () -> {},
+                index -> own.damaged.contains(index) ? Optional.empty() : Optional.of(own.entry(index)));
     }
 
     private void uploadAsOneSegment() throws IOException {

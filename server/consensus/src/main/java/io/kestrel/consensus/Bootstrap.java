@@ -8,6 +8,7 @@ import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.Identity.Stage;
 import io.kestrel.consensus.folder.ImportMark;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.OpeningRules;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
@@ -22,6 +23,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
@@ -79,6 +81,7 @@ final class Bootstrap {
 
     private final RestoreMark restoreMark;
     private final RestoreRecord restoreRecord;
+    private final OpeningRules openingRules;
     private final boolean restored;
     private final boolean promoted;
     private volatile @Nullable Lineage lineage;
@@ -94,6 +97,7 @@ final class Bootstrap {
         this.onHistory = onHistory;
         restoreMark = new RestoreMark(context.options().directory());
         restoreRecord = new RestoreRecord(context, folder);
+        openingRules = new OpeningRules(context.options().directory());
         restored = folder.history() == null && restoreMark.exists();
         promoted = restoreMark.exists() && restoreMark.isOfAPromotion();
         if (restored) {
@@ -246,6 +250,7 @@ final class Bootstrap {
                     LogEntry.Kind.CONFIGURATION,
                     founders.writeTo(new Encoder()).toBytes())));
         }
+        if (folder.history() instanceof UUID history) append(openingRules.lackedBy(log, history));
         new ImportMark(context.options().directory()).remove();
         restoreMark.remove();
     }
@@ -291,7 +296,7 @@ final class Bootstrap {
                 .text(voter)
                 .textMap(voters())
                 .uuid(proposal)
-                .text(startingPoint())
+                .text(step == Step.PLEDGE ? startingPoint(openingBatches()) : "")
                 .number(context.network().versions().newestFormat())
                 .text(parent())
                 .toBytes();
@@ -354,28 +359,50 @@ final class Bootstrap {
         Fingerprint last = log.fingerprintAt(log.lastIndex());
         Fork own = restoreMark.lineageOf(proposal).orElseThrow().fork();
         Lineage later = null;
+        boolean endsAtTheFork = false;
         byte[] answer;
         try {
             answer = askForTail(voter, address, parent(), last);
             if (answer.length == 0) later = laterParentAt(address, own.parent());
-            if (later != null) answer = askForTail(voter, address, describe(later.history(), own.parentDead()), last);
+            if (later != null) {
+                Fork fork = Objects.requireNonNull(later.forkOfTheLogFrom(own.parent()));
+                if (!(fork.lastKeptOf(log) instanceof Fingerprint kept) || fork.endsBefore(log.head()))
+                    throw holdsWhatWasGivenUp(voter, fork);
+                last = kept;
+                endsAtTheFork = log.head().equals(fork.head());
+                answer = askForTail(voter, address, describe(later.history(), own.parentDead()), last);
+            }
         } catch (RuntimeException failure) {
             onNoAnswer.accept(failure);
             return false;
         }
         List<LogEntry> entries = PromotedTail.parse(answer, last);
-        if (entries.isEmpty()) return false;
+        if (entries.isEmpty() && !endsAtTheFork) return false;
+        if (last.index() < log.lastIndex()) log.truncateAfter(last.index());
         // First, or a crash could leave that history's events under the name of the earlier one.
         if (later != null) restoreMark.changeParentTo(later, log);
-        entries.forEach(entry -> context.format().raiseTo(AgreedFormat.of(entry)));
-        context.format().save();
-        log.append(entries);
+        append(entries);
         CommitListener applier = Objects.requireNonNull(listener);
         for (LogEntry entry : entries)
             applier.onApply(entry.index(), entry.term(), entry.kind() == LogEntry.Kind.BATCH ? entry.payload() : null);
         startFromRestoredLog();
         applier.onDurable();
         return true;
+    }
+
+    private InvalidRequestException holdsWhatWasGivenUp(String voter, Fork fork) {
+        return InvalidRequestException.malformed(
+                "cluster",
+                ("%s holds appends that the old cluster had given up, as the history of %s shows. Stop it, save them with "
+                                + "'kestrel salvage FOLDER --after %d', and give it a copy of that node's folder.")
+                        .formatted(context.id(), voter, fork.sharedThrough()));
+    }
+
+    private void append(List<LogEntry> entries) {
+        if (entries.isEmpty()) return;
+        entries.forEach(entry -> context.format().raiseTo(AgreedFormat.of(entry)));
+        context.format().save();
+        log.append(entries);
     }
 
     private byte[] askForTail(String voter, String address, String parent, Fingerprint last) {
@@ -420,11 +447,12 @@ final class Bootstrap {
                     "%s reads entry formats up to %d, but the first voter up to %d. Found a cluster with one release on every voter."
                             .formatted(context.id(), format, leadersFormat));
         }
-        if (!leadersStartingPoint.equals(startingPoint())) {
+        List<Batch> opening = openingBatches();
+        if (!leadersStartingPoint.equals(startingPoint(opening))) {
             throw InvalidRequestException.malformed(
                     "cluster",
                     "%s starts from %s, but the first voter from %s. Restore the same backup, import the same events, or run the same promotion, on every voter."
-                            .formatted(context.id(), startingPoint(), leadersStartingPoint));
+                            .formatted(context.id(), startingPoint(opening), leadersStartingPoint));
         }
         if (!leadersParent.isEmpty() && !parent().isEmpty() && !leadersParent.equals(parent())) {
             throw InvalidRequestException.malformed(
@@ -432,6 +460,7 @@ final class Bootstrap {
                     "%s was restored from %s, but the first voter from %s. Run the same restore on every voter."
                             .formatted(context.id(), parent(), leadersParent));
         }
+        if (promoted) openingRules.pledge(history, opening);
         folder.saveIdentity(
                 new Identity(context.network().cluster(), context.id(), Stage.PLEDGED, history, voters(), false));
         if (restored) {
@@ -454,13 +483,24 @@ final class Bootstrap {
         return log.lastIndex() == 0 || (restored && log.termAt(log.lastIndex()) == restoredTerm);
     }
 
-    private String startingPoint() {
+    private List<Batch> openingBatches() {
+        if (!promoted) return List.of();
+        Fingerprint last = log.fingerprintAt(log.lastIndex());
+        return openingRules.batchesAfter(
+                last, () -> Objects.requireNonNull(listener).rulesAt(last.chain()));
+    }
+
+    private String startingPoint(List<Batch> opening) {
         if (log.lastIndex() == 0) return "an empty folder";
         String events = "%d events with hash %s"
                 .formatted(log.head().position(), log.head().hash());
         if (!promoted) return events;
         Fingerprint last = log.fingerprintAt(log.lastIndex());
-        return "%s, promoted at entry %d of term %d (%s)".formatted(events, last.index(), last.term(), last.link());
+        String rules = opening.isEmpty()
+                ? ""
+                : " with --rules that lead to hash " + opening.getLast().head().hash();
+        return "%s, promoted at entry %d of term %d (%s)%s"
+                .formatted(events, last.index(), last.term(), last.link(), rules);
     }
 
     /** Empty if this folder does not say. */

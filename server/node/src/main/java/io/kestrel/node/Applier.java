@@ -3,14 +3,20 @@ package io.kestrel.node;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.raft.ArchiveGate;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.consensus.raft.Raft;
 import io.kestrel.index.EventIndex;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.PendingReads;
+import io.kestrel.model.Rule;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.salvage.CutSuffixes;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
 import io.kestrel.node.watch.ClockSkewMonitor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +32,9 @@ record Applier(
         ClockSkewMonitor clockSkew,
         Consumer<Restart> restart)
         implements CommitListener {
+    /** Within the time that a step of the founding has. */
+    private static final Duration INDEX_WAIT = Duration.ofSeconds(5);
+
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
         if (batch != null) onApplyChecked(index, term, appends.batchOf(batch));
@@ -78,6 +87,21 @@ record Applier(
     @Override
     public boolean isSequencingHugeAppend() {
         return appends.isSequencingHugeOne();
+    }
+
+    @Override
+    public List<Rule> rulesAt(ChainHead head) {
+        long deadlineNanos = System.nanoTime() + INDEX_WAIT.toNanos();
+        try {
+            return state.indexed()
+                    .reach(head.position(), head.timestampMillis(), deadlineNanos)
+                    .join()
+                    .end()
+                    .rules()
+                    .all();
+        } catch (CompletionException _) {
+            throw Raft.unavailable("a voter is still indexing its log, and needs that for --rules. Run init again.");
+        }
     }
 
     @Override

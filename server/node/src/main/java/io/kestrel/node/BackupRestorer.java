@@ -8,6 +8,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.batch.RuleBatches;
 import io.kestrel.log.io.Disk;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class BackupRestorer implements AutoCloseable {
 
     private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
-    /** Few enough for a small batch, even of the largest rules. */
-    private static final int RECORDS_PER_BATCH = 32;
 
     private final FolderLock lock;
     private final RestoreMark mark;
@@ -76,12 +75,7 @@ public final class BackupRestorer implements AutoCloseable {
     public void addOwn(List<ControlRecord> records) {
         ChainHead head = filler.written().head();
         if (endOfBackup == null) endOfBackup = head;
-        for (int from = 0; from < records.size(); from += RECORDS_PER_BATCH) {
-            List<ControlRecord> some = records.subList(from, Math.min(records.size(), from + RECORDS_PER_BATCH));
-            Batch batch = Batch.seal(head, RestoreMark.TERM, head.timestampMillis() + 1, List.of(), some);
-            add(batch);
-            head = batch.head();
-        }
+        RuleBatches.seal(head, RestoreMark.TERM, records).forEach(this::add);
     }
 
     /**

@@ -1,7 +1,6 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
@@ -66,9 +65,15 @@ class ArchivedLineageTest extends ArchiveFixture {
 
         Folders.delete(filesIn(backup, "/histories").getFirst());
 
-        CommandRun check = check(backup);
-        if (check.exitCode() == ExitCode.OK) abort("expected failure: a copy without histories/ passes its check");
-        assertThat(check.endedWith(ExitCode.FAILED).err()).contains("histories/");
+        assertThat(check(backup).endedWith(ExitCode.FAILED).err()).contains("histories/");
+        String target = dir.resolve("third").toString();
+        assertThat(CommandRun.of("restore", backup.toString(), "--data", target, "--parent-dead")
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("another id");
+
+        kestrel("backup", backup.toString()).succeeded();
+        check(backup).succeeded();
     }
 
     private LocalNode startASecondHistory() {

@@ -10,6 +10,7 @@ import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +90,28 @@ class DamagedPromotionTest extends PromotionFixture {
     }
 
     @Test
-    void aReplicaThatARestoreLeftBehindIsNotPromotedUnasked() throws IOException {
+    void aLostEndIsNamedByEveryRunUntilAnArchiveGivesIt() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
+        fill(1_000);
+        LocalNode replica = cluster.node("r2");
+        stopCurrent(replica);
+        List<StoredEvent> log = loseTheRegion();
+        LocalCluster next = newRegion(1);
+        Path data = move(replica, next.node("n1"));
+        Path segment = segmentsOf(data).getLast();
+        Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 100_000));
+
+        for (int run = 0; run < 2; run++)
+            assertThat(promote(data, STOPPED).endedWith(ExitCode.FAILED).err()).contains("at its end, after position");
+
+        withArchive(data).succeeded();
+        found(next);
+        assertThat(logOfEveryNode()).isEqualTo(log);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatARestoreLeftBehindIsNotPromotedUnasked(boolean wasStopped) throws IOException {
         start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
         committed(client().append(sale("A1", "ada")));
         committed(client().append(sale("A2", "mallory")));
@@ -97,6 +119,7 @@ class DamagedPromotionTest extends PromotionFixture {
         awaitArchived();
         LocalNode voter = cluster.node("n1");
         LocalNode replica = cluster.node("r2");
+        if (wasStopped) replica.stop();
         voter.stop();
         voter.wipe();
         String first = Files.move(archiveFolder(), dir.resolve("old-archive")).toString();
@@ -111,8 +134,10 @@ class DamagedPromotionTest extends PromotionFixture {
                 .succeeded();
         committed(at(voter).settle(sale("A2", "bo")));
         await("the new archive", () -> !filesIn(Path.of(second), "/ends/0").isEmpty());
-        replica.await(
-                "it to stop", status -> String.valueOf(status.waitingFor()).contains("now have history"));
+        if (wasStopped) assertThat(refusalOf(replica)).contains("have history");
+        else
+            replica.await(
+                    "it to stop", status -> String.valueOf(status.waitingFor()).contains("now have history"));
         cluster.killAll();
 
         assertThat(promote(replica.dataDir(), STOPPED, "--archive", first)

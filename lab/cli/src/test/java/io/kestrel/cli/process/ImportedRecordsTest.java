@@ -60,6 +60,19 @@ class ImportedRecordsTest {
     }
 
     @Test
+    void ofTwoExportsThatEndAtOneEventNeitherUndoesTheOthersRulesUnasked() throws IOException {
+        String monday = "{'rules':[" + FANS + "]}\n";
+        String tuesday = "{'rules':[" + FANS + "," + SEATS + "]}\n";
+        imported(event(1) + monday);
+        imported(event(1) + tuesday);
+
+        assertThat(run(event(1) + monday).endedWith(ExitCode.FAILED).err()).contains("--after 1");
+
+        assertThat(imported(event(1) + monday + tuesday).get("rules").asInt()).isEqualTo(2);
+        assertThat(imported(event(1) + monday + event(2)).get("rules").asInt()).isEqualTo(1);
+    }
+
+    @Test
     void aFieldThatIsNullIsAbsent() throws IOException {
         imported(event(1) + "{'rules':[" + SEATS + "]}");
 

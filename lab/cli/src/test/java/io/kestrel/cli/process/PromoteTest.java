@@ -1,7 +1,6 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.common.ExitCode;
@@ -11,6 +10,8 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.Processes;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.folder.RestoreMark;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -20,6 +21,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Member;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.node.LogFiller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -251,12 +253,14 @@ class PromoteTest extends PromotionFixture {
         assertThat(client().count(Query.tagged("wall:7"))).isEqualTo(310);
     }
 
-    @Test
-    void aReplicaThatMissedAVouchIsPromotedFromTheArchivesHistory() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatMissedAVouchIsPromotedFromTheArchivesHistory(boolean endsInALostElection) throws IOException {
         start(archivingTo(archiveFolder().toString(), options(3).replicas(1)));
         fill(100);
         LocalNode replica = cluster.node("r4");
         stopCurrent(replica);
+        if (endsInALostElection) addAnElection(replica);
         UUID second = vouchAndGoOn();
         loseTheRegion();
 
@@ -266,13 +270,15 @@ class PromoteTest extends PromotionFixture {
         assertThat(outcome.path("parent").asText()).isEqualTo(String.valueOf(second));
     }
 
-    @Test
-    void aReplicaThatMissedAVouchFoundsTogetherWithThoseThatDidNot() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatMissedAVouchFoundsTogetherWithThoseThatDidNot(boolean endsInALostElection) throws IOException {
         start(options(3).replicas(2));
         fill(100);
         LocalNode laggard = cluster.node("r4");
         LocalNode current = cluster.node("r5");
         stopCurrent(laggard);
+        if (endsInALostElection) addAnElection(laggard);
         UUID second = vouchAndGoOn();
         current.start();
         current.await("it to follow", status -> status.head().value() == 200);
@@ -317,6 +323,16 @@ class PromoteTest extends PromotionFixture {
         assertThat(promote(data, STOPPED).err()).contains("belongs to a voter");
     }
 
+    /** As if voters whose disks are gone had elected one more leader. */
+    private static void addAnElection(LocalNode replica) {
+        try (var filler = new LogFiller(replica.dataDir(), replica.dataDir().resolve("log"))) {
+            SegmentLog log = filler.written();
+            filler.add(new LogEntry(
+                    filler.nextIndex(), log.termAt(log.lastIndex()) + 1_000, LogEntry.Kind.NO_OP, new byte[0]));
+            filler.written();
+        }
+    }
+
     /** Returns the new history. */
     private UUID vouchAndGoOn() {
         cluster.killAllAndLoseSeals();
@@ -341,12 +357,6 @@ class PromoteTest extends PromotionFixture {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static String refusalOf(LocalNode node) {
-        var _ = catchThrowable(node::start);
-        assertThat(node.awaitExit()).isNotZero();
-        return node.output();
     }
 
     private static ConsumerMessage nextMessage(KestrelClient client) {

@@ -1,5 +1,8 @@
 package io.kestrel.cli.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -62,6 +65,12 @@ abstract class PromotionFixture extends ArchiveFixture {
     static CommandRun promote(Path data, String... options) {
         return CommandRun.of(Stream.concat(Stream.of("promote", "--data", data.toString()), Stream.of(options))
                 .toArray(String[]::new));
+    }
+
+    static String refusalOf(LocalNode node) {
+        var _ = catchThrowable(node::start);
+        assertThat(node.awaitExit()).isNotZero();
+        return node.output();
     }
 
     List<Path> archivedSegments() {

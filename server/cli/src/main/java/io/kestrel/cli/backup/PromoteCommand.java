@@ -9,8 +9,10 @@ import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.importing.RulesFile;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.Rule;
 import io.kestrel.node.promotion.Promotion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -77,6 +79,14 @@ public final class PromoteCommand implements Runnable {
     @Nullable
     Long through;
 
+    @Option(
+            names = "--rules",
+            paramLabel = "FILE",
+            description =
+                    "Begin with exactly these rules, as 'kestrel rule list --json' prints them. Default: those that reached the replicas.")
+    @Nullable
+    Path rulesFile;
+
     @Mixin
     Output output = new Output();
 
@@ -91,6 +101,7 @@ public final class PromoteCommand implements Runnable {
     }
 
     private void promote() throws IOException {
+        List<Rule> rules = rulesFile == null ? List.of() : RulesFile.read(rulesFile);
         try (Promotion promotion = Promotion.of(data)) {
             if (!rehearsal) requireStopped(promotion.replica().voters());
             if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
@@ -101,7 +112,7 @@ public final class PromoteCommand implements Runnable {
                             "checking the log, and fetching",
                             source.log().end().lastListed().chain().position());
                 Promotion.Outcome outcome = promotion.run(
-                        source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, job::reached);
+                        source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, rules, job::reached);
                 report(outcome, promotion.replica().history());
                 if (!outcome.gaps().isEmpty()) throw incomplete(outcome.gaps());
             }
@@ -182,5 +193,8 @@ public final class PromoteCommand implements Runnable {
                         .put("hash", head.hash().toString())
                         .put("newerFromArchive", newer)
                         .put("parent", parent.toString()));
+        if (!rehearsal && rulesFile == null)
+            output.note(
+                    "A change of rule just before the loss may be lost too. If there was one, run this again with --rules, before anything can be sold.");
     }
 }

@@ -9,24 +9,26 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
+import io.kestrel.model.RuleSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Reads what {@code kestrel rule list --json} prints. */
 public final class RulesFile {
     private RulesFile() {}
 
     public static List<Rule> read(Path file) {
-        Map<String, Rule> rules = new TreeMap<>();
+        RuleSet rules = RuleSet.EMPTY;
         try (JsonParser json = new JsonFactory().createParser(Files.newInputStream(file))) {
             while (json.nextToken() != null) {
                 Rule rule =
                         RecordFields.rule(json, "line " + json.currentLocation().getLineNr());
-                if (rules.put(rule.name(), rule) != null) throw malformed("rules", "has " + rule.name() + " twice");
+                if (rules.named(rule.name()) != null) throw malformed("rules", "has " + rule.name() + " twice");
+                rules = rules.with(rule);
+                if (rules.textBytes() > Limits.ALL_RULES_BYTES)
+                    throw malformed("rules", "may have " + (Limits.ALL_RULES_BYTES >> 20) + " MiB of text at most");
                 if (rules.size() > Limits.RULES) throw malformed("rules", "may number " + Limits.RULES + " at most");
             }
         } catch (JsonProcessingException e) {
@@ -37,8 +39,8 @@ public final class RulesFile {
             throw refusal(file, e.toString());
         }
         // As a listing that failed leaves it.
-        if (rules.isEmpty()) throw refusal(file, "it is empty");
-        return List.copyOf(rules.values());
+        if (rules.size() == 0) throw refusal(file, "it is empty");
+        return rules.all();
     }
 
     private static CommandFailure refusal(Path file, String why) {

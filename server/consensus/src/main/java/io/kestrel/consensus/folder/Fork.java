@@ -3,6 +3,7 @@ package io.kestrel.consensus.folder;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
@@ -77,6 +78,15 @@ public record Fork(
     /** A leader of old disks may have lacked commits, so a later term does not prove that the base's log has them. */
     public boolean endsBefore(ChainHead other) {
         return head != null && head.isBefore(other);
+    }
+
+    /** Where a read replica's log ends without the elections that came too late for this fork. Null if a batch did too. */
+    public @Nullable Fingerprint lastKeptOf(SegmentLog log) {
+        long kept = log.lastIndex();
+        while (!covers(new LogPoint(kept, log.termAt(kept)))) {
+            if (!log.chainAt(--kept).equals(log.head())) return null;
+        }
+        return log.fingerprintAt(kept);
     }
 
     public Followers followers() {

@@ -5,6 +5,7 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.model.StartupException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -44,6 +45,8 @@ public final class RestoreMark {
     /** Apart, so that an earlier release can still read the mark. */
     private final Path idPath;
 
+    private final DataLossMarker lostEnd;
+
     private volatile boolean gone;
 
     public RestoreMark(Path directory) {
@@ -52,6 +55,12 @@ public final class RestoreMark {
         copyPath = directory.resolve("restored-copy");
         copy = new CheckedFile(copyPath, FORMAT_VERSION);
         idPath = directory.resolve("restore-id");
+        lostEnd = new DataLossMarker(directory);
+    }
+
+    /** How far a promoted log once reached. A founder's log must forget its loss, but each further promotion is to name it. */
+    public DataLossMarker lostEnd() {
+        return lostEnd;
     }
 
     public void begin() {
@@ -83,7 +92,10 @@ public final class RestoreMark {
     public void changeParentTo(Lineage later, SegmentLog log) {
         boolean parentDead = source().orElseThrow().fork().parentDead();
         Fork fork = Fork.promoting(later.history(), log.fingerprintAt(log.lastIndex()), parentDead);
-        writeId(id().orElseThrow(), Lineage.of(NOT_FOUNDED_YET, fork, later, Set.of()));
+        finish(
+                encode(log.head(), log.lastIndex()),
+                id().orElseThrow(),
+                Lineage.of(NOT_FOUNDED_YET, fork, later, Set.of()));
     }
 
     private Optional<Lineage> source() {
@@ -231,6 +243,9 @@ public final class RestoreMark {
     public void remove() {
         try {
             Files.deleteIfExists(path.resolveSibling(PROMOTED_REPLICA));
+            Files.deleteIfExists(path.resolveSibling(OpeningRules.WANTED));
+            Files.deleteIfExists(path.resolveSibling(OpeningRules.PLEDGED));
+            lostEnd.clear();
             Files.deleteIfExists(idPath);
             Files.deleteIfExists(copyPath);
             Files.deleteIfExists(path);

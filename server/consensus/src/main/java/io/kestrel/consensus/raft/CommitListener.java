@@ -2,7 +2,10 @@ package io.kestrel.consensus.raft;
 
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.PendingReads;
+import io.kestrel.model.Rule;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Hears what was committed. Calls come in order from one thread; one that throws is fatal to the node. */
@@ -78,6 +81,11 @@ public interface CommitListener {
     /** Whether the sequencer is at work on an append so large that a slow machine needs seconds for it. */
     default boolean isSequencingHugeAppend() {
         return false;
+    }
+
+    /** The rules in force at the applied head, which is that one. It may wait some seconds for the index, and then throw. */
+    default List<Rule> rulesAt(ChainHead head) {
+        return List.of();
     }
 
     /** Of the last event that has been applied. */

@@ -88,7 +88,7 @@ public final class Healing implements AutoCloseable {
         BooleanSupplier apart = new RestoreMark(config.folder())::exists;
         voters = new RepairPeers(config.id(), network, votersAtStart(config), apart);
         RepairArchive lastResort =
-                archive == null ? null : new RepairArchive(config, archive, incidents, () -> stopping);
+                archive == null ? null : new RepairArchive(config, log, archive, incidents, () -> stopping);
         repairer = new LogRepairer(log.repair(), voters, lastResort, incidents, this::durableIndex, resync);
         repairService = new RepairService(log, this::reportOn, apart);
         repairService.serveOn(network);

@@ -7,6 +7,7 @@ import io.kestrel.archive.ArchivedEntries;
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.archive.store.WatchedStore;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
@@ -34,13 +35,15 @@ final class RepairArchive {
     private static final int ANSWERS_PER_SEGMENT = 4;
 
     private final NodeConfig config;
+    private final SegmentLog log;
     private final ObjectStore store;
     private final Incidents incidents;
     private final BooleanSupplier stopping;
     private long restUntilNanos = System.nanoTime();
 
-    RepairArchive(NodeConfig config, ObjectStore store, Incidents incidents, BooleanSupplier stopping) {
+    RepairArchive(NodeConfig config, SegmentLog log, ObjectStore store, Incidents incidents, BooleanSupplier stopping) {
         this.config = config;
+        this.log = log;
         this.store = store;
         this.incidents = incidents;
         this.stopping = stopping;
@@ -84,7 +87,7 @@ final class RepairArchive {
         Archive archive =
                 Archive.of(history, Archive.Kind.CLUSTER, new WatchedStore(store, onProgress), Duration.ofSeconds(1));
         long maxBytes = Math.ceilDiv(config.size().log().segmentBytes(), ANSWERS_PER_SEGMENT);
-        return new ArchivedEntries(archive.log(), onProgress)
+        return ArchivedEntries.toRepair(log, archive.log(), onProgress)
                 .leadingTo(request.anchor(), request.firstIndex(), request.lastIndex(), maxBytes);
     }
 

@@ -4,12 +4,11 @@ import static io.kestrel.model.InvalidRequestException.tooLarge;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.RuleBatches;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rules at the end of the imported log. They must be there before the first leader is, since a follow-up may be due at once. */
@@ -18,7 +17,7 @@ public final class ImportedRules {
 
     /** @param unindexed the log's last batch, if the index lacks it */
     public ImportedRules(List<Rule> indexed, @Nullable Batch unindexed) {
-        inForce = byName(indexed);
+        inForce = RuleBatches.byName(indexed);
         if (unindexed != null) unindexed.forEachControlRecord(this::apply);
     }
 
@@ -42,20 +41,6 @@ public final class ImportedRules {
 
     /** Returns the records that would put exactly these in force. There are none if they are already. */
     public List<ControlRecord> changesTo(List<Rule> rules) {
-        Map<String, Rule> wanted = byName(rules);
-        List<ControlRecord> changes = new ArrayList<>();
-        for (String name : inForce.keySet()) {
-            if (!wanted.containsKey(name)) changes.add(new ControlRecord.RuleRemoved(name));
-        }
-        for (Rule rule : wanted.values()) {
-            if (!rule.equals(inForce.get(rule.name()))) changes.add(new ControlRecord.RuleAdded(rule));
-        }
-        return changes;
-    }
-
-    private static Map<String, Rule> byName(List<Rule> rules) {
-        Map<String, Rule> byName = new TreeMap<>();
-        rules.forEach(rule -> byName.put(rule.name(), rule));
-        return byName;
+        return RuleBatches.changes(inForce.values(), rules);
     }
 }

@@ -13,6 +13,7 @@ import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedEvent;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,6 +97,10 @@ public final class Importer implements AutoCloseable {
     /** Null until a record follows the source's latest event. */
     private @Nullable RecordsAfterEvent records;
 
+    /** A list of rules that follows the last event of earlier runs. Only more of the source shows that it is newer than theirs. */
+    private @Nullable List<Rule> undatedRules;
+
+    private boolean sawAnEvent;
     private boolean tookARecord;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
@@ -195,6 +200,8 @@ public final class Importer implements AutoCloseable {
      * @throws ImportException if the source ended too early. What it gave is saved all the same.
      */
     public void finish(OptionalLong expected) {
+        if (undatedRules != null && (tookARecord || !undoesAnEarlierRun(rules.changesTo(undatedRules))))
+            takeUndatedRules();
         save();
         requireComplete(expected);
         folder.index.progress().step("saving the index", 0, 0);
@@ -212,6 +219,8 @@ public final class Importer implements AutoCloseable {
 
     private void addEvent(SourceEvent event, LongSupplier usedInIndex) {
         if (lacksARecord()) throw malformed("line", "is an event, but " + describeLackingRecord());
+        takeUndatedRules();
+        sawAnEvent = true;
         long millis = place(event);
         records = null;
         awaitsARecord = event.more();
@@ -221,6 +230,7 @@ public final class Importer implements AutoCloseable {
     }
 
     private void addRecord(SourceRecord line, LongSupplier usedInIndex) {
+        takeUndatedRules();
         placeRecord(line.after());
         awaitsARecord = line.more();
         if (records().pass(line)) return;
@@ -371,6 +381,10 @@ public final class Importer implements AutoCloseable {
         sawARecord = true;
         if (!begun && settings.after().isPresent()) beginAfter(settings.after().getAsLong());
         if (begun && position < held) return;
+        if (sawAnEvent && position == held) {
+            undatedRules = line.all();
+            return;
+        }
         List<ControlRecord> changes = rules.changesTo(line.all());
         if (!begun && held > 0 && undoesAnEarlierRun(changes))
             throw malformed(
@@ -379,6 +393,11 @@ public final class Importer implements AutoCloseable {
                                     + "newer. If these are the rules after position %d, say so with --after %d")
                             .formatted(held, held));
         changes.forEach(this::takeRecord);
+    }
+
+    private void takeUndatedRules() {
+        if (undatedRules != null) rules.changesTo(undatedRules).forEach(this::takeRecord);
+        undatedRules = null;
     }
 
     private boolean undoesAnEarlierRun(List<ControlRecord> changes) {
@@ -424,6 +443,12 @@ public final class Importer implements AutoCloseable {
                             .formatted(position));
         }
         if (lacksARecord()) throw new ImportException("The source ends, but " + describeLackingRecord() + ".");
+        if (undatedRules != null) {
+            throw new ImportException(
+                    ("The source has no new event, so nothing shows that its list of rules is the newer one, and it would undo a change that "
+                                    + "an earlier run brought. If it is the newer, import that line alone, with --after %d.")
+                            .formatted(held));
+        }
         if (expected.isPresent() && expected.getAsLong() != taken)
             throw new ImportException(
                     "The history ends at position %d, but --expect says %d.".formatted(taken, expected.getAsLong()));

@@ -58,7 +58,7 @@ final class LogMender implements EntrySource {
         if (archived == null) return entries;
         try {
             if (!isTheSameLog)
-                return new ArchivedEntries(archived, () -> {})
+                return ArchivedEntries.toRepair(log, archived, () -> {})
                         .leadingTo(anchor, firstIndex, lastIndex, BYTES_PER_ANSWER);
             if (reader == null || reader.reached().index() != firstIndex - 1)
                 reader = ArchiveReader.toRepair(archived, firstIndex);

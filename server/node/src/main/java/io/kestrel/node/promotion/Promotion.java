@@ -6,6 +6,7 @@ import io.kestrel.archive.ArchiveReader;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.folder.OpeningRules;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
@@ -13,6 +14,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.LogStart;
+import io.kestrel.model.Rule;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.FolderLock;
 import io.kestrel.node.LogFiller;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,9 +81,11 @@ public final class Promotion implements AutoCloseable {
      *
      * @param through nothing beyond this position is taken from the archive
      * @param parentDead the operator's word that the old cluster will never serve again
+     * @param rules with which the cluster is to begin. With none, it has the log's.
      * @param onPosition hears how far the writing has come
      */
-    public Outcome run(@Nullable Archive archive, long through, boolean parentDead, LongConsumer onPosition)
+    public Outcome run(
+            @Nullable Archive archive, long through, boolean parentDead, List<Rule> rules, LongConsumer onPosition)
             throws IOException {
         swap.finishAnyCommitted();
         boolean rewrites = LogStart.isMarkedIn(swap.log());
@@ -119,12 +124,15 @@ public final class Promotion implements AutoCloseable {
                 if (index > lastMissing) gaps.add("from entry " + index);
             }
             if (log.recovery().lostThroughIndex() > log.lastIndex())
+                mark.lostEnd().write(log.recovery().lostThroughIndex());
+            if (mark.lostEnd().read() > log.lastIndex())
                 gaps.add("at its end, after position " + log.head().position());
             rewrites |= lastMissing > 0;
             if (rewrites) completeDraft(own.written());
         }
         mark.begin();
         DataFolder.withdrawPledge(folder);
+        new OpeningRules(folder).want(rules);
         if (rewrites) swap.commit();
         Disk.deleteTree(swap.draft());
         return new Outcome(held, finish(parentDead), gaps);
@@ -169,14 +177,18 @@ public final class Promotion implements AutoCloseable {
     private void fetchNewer(
             Archive archive, @Nullable Lineage later, long through, LogFiller own, LongConsumer onPosition)
             throws IOException {
-        var reader = new ArchiveReader(archive.log(), tipOf(own.written()), AFTER_A_GAP);
-        long reached = own.written().head().position();
+        SegmentLog log = own.written();
+        Fork fork = later == null ? null : later.forkOfTheLogFrom(replica.history());
+        Fingerprint kept = Objects.requireNonNullElse(fork == null ? null : fork.lastKeptOf(log), tipOf(log));
+        var reader = new ArchiveReader(archive.log(), kept, AFTER_A_GAP);
+        long reached = log.head().position();
         while (reached < through && reader.nextRecord() instanceof LogRecord record) {
             reached = positionOf(record);
             if (reached > through) break;
             // First, or a crash could leave that history's events under the name of the earlier one.
             if (later != null && !later.history().equals(replica.history())) {
                 mark.begin();
+                if (kept.index() < log.lastIndex()) log.truncateAfter(kept.index());
                 replica = replica.in(later);
                 replica.replaceIn(folder);
             }

@@ -8,12 +8,12 @@ import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.history.HistoryFence;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.ConsensusServices;
-import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
@@ -21,7 +21,7 @@ import io.kestrel.node.config.NodeConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +89,8 @@ public final class ReplicaFile {
     }
 
     /**
-     * Asks the members in turn until one holds this folder's history, or one that its readers may follow into. Only reads.
+     * Asks the members in turn until one holds this folder's history, or one that its readers may follow into. It changes nothing,
+     * except that it marks a folder whose history was given up.
      *
      * @throws StartupException if none does, and a voter holds another
      */
@@ -97,37 +98,55 @@ public final class ReplicaFile {
         UUID own = history();
         if (own == null) return;
         UUID other = null;
+        Map<String, @Nullable Lineage> others = new HashMap<>();
         for (String address : contacts()) {
             network.call(address, PeerNetwork.Lane.BULK, ConsensusServices.NOTHING, new byte[0], ASK_LIMIT)
                     .exceptionally(_ -> new byte[0])
                     .join();
             network.hangUp(address, PeerNetwork.Lane.BULK);
             UUID theirs = network.historyAt(address);
-            if (own.equals(theirs) || (theirs != null && mayBeFollowedAt(address, theirs, own, network))) return;
-            if (theirs != null && network.memberAt(address) instanceof Member member && member.voter()) other = theirs;
+            if (theirs == null) continue;
+            if (own.equals(theirs)) return;
+            others.put(address, null);
+            new Descent(network, ASK_LIMIT).askLineage(address, theirs, shown -> others.put(address, shown));
+            if (others.get(address) instanceof Lineage next && mayBeFollowed(next, own)) return;
+            if (network.memberAt(address) instanceof Member member && member.voter()) other = theirs;
         }
+        if (wasGivenUp(own, others)) supersededMark().set();
         if (other == null) return;
         throw HistoryFence.refusal(config.folder(), own, network.cluster(), other);
     }
 
     /** Whether this log is within the fork point is seen once it is open. */
-    private static boolean mayBeFollowedAt(String address, UUID theirs, UUID own, PeerNetwork network) {
-        List<Lineage> shown = new ArrayList<>();
-        new Descent(network, ASK_LIMIT).askLineage(address, theirs, shown::add);
-        return shown.stream()
-                .anyMatch(next ->
-                        next.forkOfTheLogFrom(own) instanceof Fork fork && fork.followers() != Followers.NOBODY);
+    private static boolean mayBeFollowed(Lineage next, UUID own) {
+        return next.forkOfTheLogFrom(own) instanceof Fork fork && fork.followers() != Followers.NOBODY;
+    }
+
+    /**
+     * A rehearsal elsewhere, or another cluster at an address that was given by mistake, does not count.
+     *
+     * @param others the addresses that have shown another history, with its lineage if it has one
+     */
+    private boolean wasGivenUp(UUID own, Map<String, @Nullable Lineage> others) {
+        List<String> voters = content instanceof ReplicaRecord known ? known.voters() : List.of();
+        return areMost(voters, others::containsKey)
+                || others.keySet().stream()
+                        .anyMatch(address -> others.get(address) instanceof Lineage next
+                                && Ancestor.named(own, next.ancestors())
+                                        .filter(ancestor -> ancestor.sameCluster() || voters.contains(address))
+                                        .isPresent());
+    }
+
+    private static boolean areMost(List<String> voters, Predicate<String> differs) {
+        return voters.stream().filter(differs).count() > voters.size() / 2;
     }
 
     /** For a replica that is shut down. It gives up its entries beyond the fork point, but stays as it was if one is a batch. */
     public void enter(HistoryChange change, SegmentLog log) {
         if (!(content instanceof ReplicaRecord known)
                 || !(change.lineage().forkOfTheLogFrom(known.history()) instanceof Fork fork)) return;
-        long kept = log.lastIndex();
-        while (!fork.covers(new LogPoint(kept, log.termAt(kept)))) {
-            if (!log.chainAt(--kept).equals(log.head())) return;
-        }
-        if (kept < log.lastIndex()) log.truncateAfter(kept);
+        if (!(fork.lastKeptOf(log) instanceof Fingerprint kept)) return;
+        if (kept.index() < log.lastIndex()) log.truncateAfter(kept.index());
         save(known.in(change.lineage()));
         supersededMark().remove();
         change.announce(known.history());
@@ -154,9 +173,7 @@ public final class ReplicaFile {
         if (!(content instanceof ReplicaRecord known)) return null;
         Predicate<String> differs = findings::containsKey;
         boolean mayYetFollow = findings.containsValue(new Descent.Finding.Undecided());
-        boolean outvoted = !mayYetFollow
-                && known.voters().stream().filter(differs).count()
-                        > known.voters().size() / 2;
+        boolean outvoted = !mayYetFollow && areMost(known.voters(), differs);
         // A cluster that was restored from this one at other addresses may be a mere copy, so only a voter of this one
         // counts.
         Predicate<String> followsThis = address -> findings.get(address) instanceof Descent.Finding.Stop

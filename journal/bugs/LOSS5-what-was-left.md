@@ -1,0 +1,20 @@
+# Five more ways in which a promotion, a repair or a check went wrong
+
+An independent check of promotion found the first on real processes. The others came from reading.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A replica that was stopped for a restore, and refused at its next start, was promoted, and the old history came back | Only the running replica wrote `superseded` | The refusal writes it too, if the other history replaced this one or runs at this one's voters. A wrong `--replica-of` or a rehearsal elsewhere marks nothing. | `DamagedPromotionTest` |
+| A second `promote` exited with 0 where the first had named a lost end | A founder's log must forget its loss, and nothing else knew of it | The file `lost` beside the restore mark, until the founding | The same |
+| `init` refused a laggard, and `promote` called the archive damaged | The laggard ended in an election that a vouch had given up, so no later log passed through its last entry | Both cut such entries by `Fork.lastKeptOf`, as a running replica does. If a batch would go, `init` says to salvage it. | `PromoteTest` |
+| A repair failed though the archive had the entry | The chain to the anchor was followed in the archive alone, and one damaged block there ended it | The log's own entries carry the chain across. It must still arrive at the anchor. | `NeedlessDamageTest` |
+| A copy without `histories/` passed its check, and restored under another id | Nothing else said that the folder had been there | An empty mark for each history under `ends/`, without which no copy passes | `ArchivedLineageTest` |
+
+A second folder beside `histories/` would have been left out as easily. A mark directly in `ends/` would have been read as a number
+by `d09e3105`, which passes over a sub-folder.
+
+**Cost.** One more listing whenever an archive is opened.
+
+**Left.** An archive gets its mark when this build first writes to it. A replica that never ran after a restore, and is promoted
+with the old archive or none, has met nothing that knows of the restore. Only a restore that wrote to its source could change that,
+and a source may be read-only, or a copy.
