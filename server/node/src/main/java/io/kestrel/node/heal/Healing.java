@@ -5,6 +5,7 @@ import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
@@ -111,13 +112,14 @@ public final class Healing implements AutoCloseable {
         }
     }
 
-    /** A founder may still be started with the voters of long ago. Its checkpoint knows of those that were added since. */
+    /** The command line may name the voters of long ago, or none. The folder knows of the founders, and of those added since. */
     private static Map<String, String> votersAtStart(NodeConfig config) {
-        Checkpoint checkpoint = DataFolder.inspect(
-                        config.folder(), config.peer().cluster(), config.id())
-                .lastCheckpoint();
+        DataFolder folder = DataFolder.inspect(config.folder(), config.peer().cluster(), config.id());
+        Checkpoint checkpoint = folder.lastCheckpoint();
+        Map<String, String> stored = new TreeMap<>(checkpoint.addresses());
+        if (folder.identity() instanceof Identity identity) identity.founders().forEach(stored::putIfAbsent);
         Map<String, String> voters = new TreeMap<>(config.consensus().voters());
-        checkpoint.addresses().forEach((id, address) -> {
+        stored.forEach((id, address) -> {
             if (checkpoint.voters().contains(id)) voters.putIfAbsent(id, address);
         });
         return voters;
