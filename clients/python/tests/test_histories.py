@@ -48,6 +48,7 @@ class Played(k.Client):
             return pb.Delivery(through=self.head).SerializeToString()
         if isinstance(step, Subscribe):
             return Mock(opened=step)
+        assert isinstance(step, Call)
         if step.address not in self.nodes:
             raise Setback("connection refused")
         if step.method.endswith("Status"):

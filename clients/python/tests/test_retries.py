@@ -21,7 +21,7 @@ import kestrel_client as k
 from kestrel_client import _subscription
 from kestrel_client._proto import admin_pb2
 from kestrel_client._proto import store_pb2 as pb
-from kestrel_client._steps import Budget, Call, Calls, Receive, Resolve, Setback, Sleep, Step, Subscribe
+from kestrel_client._steps import Await, Budget, Call, Calls, Receive, Resolve, Setback, Sleep, Step, Subscribe
 
 HISTORY = uuid4()
 SALE = k.Event("SeatSold", "seat:A1")
@@ -194,7 +194,7 @@ class Leaderless(k.Client):
             return {address: [] for address in step.addresses}
         if isinstance(step, Subscribe):
             return Mock()
-        assert not isinstance(step, Calls)
+        assert not isinstance(step, Calls | Await)
         if isinstance(step, Receive):
             answer: Message = pb.Delivery(through=7)
         elif step.address in self.foreign:

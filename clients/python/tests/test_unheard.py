@@ -14,11 +14,14 @@ from kestrel_client._unheard import Unheard
         ("abc", "abx", "", True, True),
         ("abcr", "abc", "r", True, True),
         ("abcrs", "ars", "bc", True, False),
+        ("abcd", "abc", "d", True, False),
+        ("abc", "a", "bc", False, False),
         ("ars", "abc", "rs", False, True),
     ],
 )
 def test_the_cluster_that_answers(given: str, voters: str, silent: str, rehearsal: bool, taken: bool) -> None:
     status = NodeStatus(node="a", history="h")
+    status.details.update({"tree": {"knownAddresses": ["r", "s"]}})
     for voter in voters:
         status.members.add(id=voter, grpc_address=voter, voter=True)
     if rehearsal:

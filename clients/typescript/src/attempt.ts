@@ -2,10 +2,13 @@ import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/prot
 import type { Cluster } from "./cluster.js";
 import type { Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
+import { AppendResultSchema } from "./generated/kestrel/v1/store_pb.js";
 import { isOutranked, type Node } from "./homes.js";
+import { Watch } from "./watch.js";
 
 const FIRST_TIMEOUT_MILLIS = 2_000;
-const REVIEW_MILLIS = 200;
+/** A node that has stalled for over a second checks whether its caller is still there. */
+const RECEIVE_SILENCE_MILLIS = 1_200;
 
 /** Every answer that hands out a position has it. */
 export function appliedTerm(reply: object): bigint {
@@ -32,21 +35,33 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
   reach: (reply: MessageShape<O>) => bigint | undefined,
   { deadline, failures, avoided, firstTimeout = FIRST_TIMEOUT_MILLIS }: Circumstances,
 ): Promise<MessageShape<O>> {
-  const timeout = Math.min(deadline.remaining, firstTimeout * 2 ** Math.min(failures, 4));
+  const patience = firstTimeout * 2 ** Math.min(failures, 4);
+  // A node that cannot settle an append says so by the deadline, and whether it may have been applied.
+  const timeout =
+    method.output.typeName === AppendResultSchema.typeName
+      ? Math.min(deadline.remaining, patience)
+      : deadline.remaining;
   const { history } = cluster.pin;
-  const call = node.connection.unary(method, request, cluster.headers(), timeout);
+  const call = node.connection.unary(method, request, cluster.headers(), timeout, deadline.remaining);
   const stopListening = deadline.onAbort(call.cancel);
-  const review = setInterval(() => {
-    cluster.refresh(true);
-    if (deadline.passed || isOutranked(cluster.nodes, node, avoided)) call.cancel();
-  }, REVIEW_MILLIS);
+  const dueAt = performance.now() + patience;
+  const looksStuck = () => {
+    const [isOverdue, hasBetter] = [performance.now() >= dueAt, isOutranked(cluster.nodes, node, avoided)];
+    if (method.name !== "Receive") return isOverdue || hasBetter;
+    // Messages that were dealt to a cancelled Receive would lose an attempt.
+    if (node.silent && performance.now() - node.askedAt < RECEIVE_SILENCE_MILLIS) return false;
+    return (isOverdue && !node.serves) || hasBetter;
+  };
+  const watch = new Watch(cluster, node, failures, looksStuck, call.cancel);
   try {
     const reply = await call.reply;
     const position = reach(reply);
     if (position !== undefined) cluster.pin.see(position, history, appliedTerm(reply));
     return reply;
+  } catch (error) {
+    throw watch.hasGivenUp ? new Error("it did not answer in time") : error;
   } finally {
-    clearInterval(review);
+    watch.stop();
     stopListening();
   }
 }

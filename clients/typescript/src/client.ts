@@ -1,4 +1,3 @@
-import { credentials } from "@grpc/grpc-js";
 import { setMaxListeners } from "node:events";
 import { parse } from "./addresses.js";
 import { authorities } from "./connection.js";
@@ -10,8 +9,9 @@ import * as decode from "./decode.js";
 import * as encode from "./encode.js";
 import { UnavailableError } from "./errors.js";
 import type { Facts } from "./facts.js";
-import { Store } from "./generated/kestrel/v1/store_pb.js";
+import { Store, type Selection } from "./generated/kestrel/v1/store_pb.js";
 import type * as model from "./model.js";
+import type { Given } from "./pin.js";
 import { ask, read } from "./read.js";
 import { scan, subscribe } from "./stream.js";
 import { abandon, append } from "./write.js";
@@ -52,7 +52,7 @@ export interface KestrelOptions {
 }
 
 const CALL = ["timeout", "signal"] as const;
-const COUNT = [...CALL, "consistency", "after", "before"] as const;
+const COUNT = [...CALL, "consistency", "history", "after", "before"] as const;
 const READ = [...COUNT, "backwards", "limit"] as const;
 
 /**
@@ -79,9 +79,8 @@ export class Kestrel {
     const seeds = parse(encode.listOf(addresses));
     if (token !== undefined && !tls) throw new TypeError("the token would cross the network in the clear; set tls");
     const ca = typeof tls === "object" ? authorities(encode.checkFields("tls", tls, ["ca"]).ca) : null;
-    const transport = tls ? credentials.createSsl(ca) : credentials.createInsecure();
     const supplier = typeof token === "string" ? () => token : token;
-    this.#cluster = new Cluster(seeds, transport, supplier, history?.toLowerCase(), zone);
+    this.#cluster = new Cluster(seeds, tls ? { ca } : undefined, supplier, history?.toLowerCase(), zone);
     this.#timeout = timeout;
     this.consumers = new Consumers(this.#cluster, timeout, this.#closing.signal);
     setMaxListeners(0, this.#closing.signal);
@@ -102,7 +101,16 @@ export class Kestrel {
     events: model.NewEvent | readonly model.NewEvent[],
     options: model.AppendOptions = {},
   ): Promise<model.AppendResult> {
-    encode.checkFields("options", options, [...CALL, "condition", "limits", "notAfter", "followUp", "ack", "key"]);
+    encode.checkFields("options", options, [
+      ...CALL,
+      "condition",
+      "limits",
+      "notAfter",
+      "followUp",
+      "ack",
+      "key",
+      "history",
+    ]);
     const { condition = [], limits, key = encode.newKey() } = options;
     const request = {
       key: encode.key(key),
@@ -113,7 +121,12 @@ export class Kestrel {
       notAfterMillis: encode.notAfter(options.notAfter),
       followUp: encode.followUp(options.followUp),
     };
-    return append(this.#cluster, request, this.#deadline(options));
+    const { pin } = this.#cluster;
+    const queries = encode.listOf(condition).map(({ query }) => query);
+    const given = queries.map((query, index) => pin.given(query, request.condition[index]!.after, options.history));
+    const result = await append(this.#cluster, request, this.#deadline(options), given);
+    if (result.kind === "committed") for (const query of queries) pin.handOut(query, result.last);
+    return result;
   }
 
   /**
@@ -143,9 +156,15 @@ export class Kestrel {
   }
 
   async lookUp(key: string, options: model.ConsistencyOptions = {}): Promise<model.KeyState> {
-    encode.checkFields("options", options, [...CALL, "consistency"]);
+    encode.checkFields("options", options, [...CALL, "consistency", "history"]);
     const request = { key: encode.key(key), atLeast: this.#atLeast(options) };
-    const { committed, declined } = await ask(this.#cluster, Store.method.lookUp, request, this.#deadline(options));
+    const { committed, declined } = await ask(
+      this.#cluster,
+      Store.method.lookUp,
+      request,
+      this.#deadline(options),
+      this.#given([], 0n, options),
+    );
     if (committed) return decode.committed(key, committed);
     return declined ? decode.declined(key, declined) : { kind: "open", key };
   }
@@ -153,27 +172,30 @@ export class Kestrel {
   /** Every match, as of one head. For more than fits in memory, use `scan`. */
   async read(query: model.Query, options: model.ReadOptions = {}): Promise<model.ReadResult> {
     const selection = encode.selection(query, encode.checkFields("options", options, READ));
-    const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
+    const { head, matches } = await this.#read(query, selection, options);
     return { events: matches[0]!.events.map(decode.event), head: Number(head), truncated: matches[0]!.truncated };
   }
 
   async count(query: model.Query, options: model.CountOptions = {}): Promise<{ count: number; head: number }> {
     const selection = encode.counting(encode.selection(query, encode.checkFields("options", options, COUNT)));
-    const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
+    const { head, matches } = await this.#read(query, selection, options);
     return { count: Number(matches[0]!.count), head: Number(head) };
   }
 
   /** The sum of the amounts that the matches give the query's one tag. It may be too large for a number. */
   async sum(query: model.Query, options: model.CountOptions = {}): Promise<{ sum: bigint; head: number }> {
     const selection = encode.summing(encode.selection(query, encode.checkFields("options", options, COUNT)));
-    const { head, matches } = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options));
+    const { head, matches } = await this.#read(query, selection, options);
     return { sum: BigInt(matches[0]!.sum), head: Number(head) };
   }
 
   /** A read of any length, as of one head, fetched as it is iterated. The timeout bounds the wait for each page. */
   async *scan(query: model.Query, options: model.ReadOptions = {}): AsyncGenerator<model.StoredEvent, void> {
     const selection = encode.selection(query, encode.checkFields("options", options, READ));
-    for await (const page of scan(this.#cluster, selection, this.#atLeast(options), () => this.#deadline(options))) {
+    const given = this.#given(query, selection.after, options);
+    for await (const page of scan(this.#cluster, selection, this.#atLeast(options), given, () =>
+      this.#deadline(options),
+    )) {
       for (const event of page) {
         options.signal?.throwIfAborted();
         yield decode.event(event);
@@ -203,7 +225,8 @@ export class Kestrel {
     const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
-    const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOfACall;
+    const { pin } = this.#cluster;
+    const history = pin.given(query, start, options.history).history ?? pin.historyOfACall;
     const deadline = () => this.#deadline({ signal });
     try {
       for await (const { events, through } of subscribe(this.#cluster, matching, start, history, deadline, onRetry)) {
@@ -218,6 +241,17 @@ export class Kestrel {
   close(): void {
     this.#closing.abort(new UnavailableError("the client is closed"));
     this.#cluster.close();
+  }
+
+  async #read(query: model.Query, selection: Selection, options: model.ConsistencyOptions) {
+    const given = this.#given(query, selection.after, options);
+    const result = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options), given);
+    this.#cluster.pin.handOut(query, result.head);
+    return result;
+  }
+
+  #given(query: model.Query, after: bigint, options: model.ConsistencyOptions): Given[] {
+    return [after, this.#atLeast(options) ?? 0n].map((each) => this.#cluster.pin.given(query, each, options.history));
   }
 
   #deadline({ timeout = this.#timeout, signal }: model.CallOptions): Deadline {

@@ -1,8 +1,8 @@
-import { Metadata, type ChannelCredentials } from "@grpc/grpc-js";
+import { Metadata } from "@grpc/grpc-js";
 import { isIP } from "node:net";
 import { setMaxListeners } from "node:events";
 import { isOf, type AddressList } from "./addresses.js";
-import { Connection, explain } from "./connection.js";
+import { Connection, explain, type Tls } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { Discovery } from "./discovery.js";
 import { InvalidError } from "./errors.js";
@@ -39,7 +39,7 @@ export class Cluster {
 
   constructor(
     private readonly seeds: AddressList,
-    private readonly credentials: ChannelCredentials,
+    private readonly tls: Tls | undefined,
     private readonly token: (() => string) | undefined,
     history: string | undefined,
     private readonly zone: string | undefined,
@@ -112,6 +112,16 @@ export class Cluster {
   failed(node: Node): void {
     node.noteFailure();
     this.refresh(true);
+  }
+
+  /** For a node whose usual status may be waiting behind a large message. */
+  async stillServes(node: Node, timeout: number): Promise<boolean> {
+    try {
+      const status = await node.connection.aside.unary(Admin.method.status, {}, this.headers(false), timeout).reply;
+      return status.ready && status.leader !== "";
+    } catch {
+      return false;
+    }
   }
 
   /** Whether some usable node has more of the log than this. */
@@ -301,7 +311,7 @@ export class Cluster {
 
   #add(address: string): void {
     if (!this.#nodes.has(address))
-      this.#nodes.set(address, new Node(address, new Connection(address, this.credentials), this.zone));
+      this.#nodes.set(address, new Node(address, new Connection(address, this.tls), this.zone));
   }
 
   #remove(node: Node): void {

@@ -53,13 +53,17 @@ export function committed(key: string, { first, last, duplicate }: wire.Committe
   return { kind: "committed", key, first: Number(first), last: Number(last), duplicate };
 }
 
+function exact(value: bigint): number | bigint {
+  return Number.isSafeInteger(Number(value)) ? Number(value) : value;
+}
+
 export function declined(key: string, answer: wire.Declined): Declined {
   const common = {
     kind: "declined" as const,
     key,
     tag: answer.tag,
-    balance: Number(answer.balance),
-    atMost: answer.atMost === UNBOUNDED ? Infinity : Number(answer.atMost),
+    balance: exact(answer.balance),
+    atMost: answer.atMost === UNBOUNDED ? Infinity : exact(answer.atMost),
     position: Number(answer.position),
     duplicate: answer.duplicate,
   };

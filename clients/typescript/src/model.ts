@@ -81,14 +81,15 @@ export interface Conflict {
   position: number;
 }
 
-/** A limit, a rule, a deadline or `abandon` has closed the key. Trying again takes a new one. */
+/** A limit, a rule, a deadline or `abandon` has closed the key. Trying again takes a new one. `staleReceipt` leaves it open. */
 export type Declined = {
   kind: "declined";
   key: string;
   tag: string;
-  balance: number;
+  /** A `bigint` only if it is too large for a number, as is `atMost`. */
+  balance: number | bigint;
   /** Infinity for a rule with no upper bound. */
-  atMost: number;
+  atMost: number | bigint;
   position: number;
   duplicate: boolean;
 } & (
@@ -156,13 +157,18 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
+export interface PositionOptions extends CallOptions {
+  /** The history that the positions in this call belong to. One that may mean other events by now is refused. */
+  history?: string;
+}
+
 /** Stands for one delivery. It ends when the message is settled or goes to another worker, or with its leader. */
 export interface Receipt {
   consumer: string;
   token: string;
 }
 
-export interface AppendOptions extends CallOptions {
+export interface AppendOptions extends PositionOptions {
   /** Acknowledges a consumer's message. Both commit or neither does. */
   ack?: Receipt;
   condition?: Clause | readonly Clause[];
@@ -174,7 +180,7 @@ export interface AppendOptions extends CallOptions {
   key?: string;
 }
 
-export interface ConsistencyOptions extends CallOptions {
+export interface ConsistencyOptions extends PositionOptions {
   /**
    * `fresh`, the default, is linearizable. `any` may lag, but never behind this client's `lastSeen`.
    *

@@ -5,6 +5,7 @@ import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { home, STUCK_MILLIS, type Node } from "./homes.js";
+import type { Given } from "./pin.js";
 
 /** A follower whose disk is full or hangs has a good status, so only this timeout takes a read elsewhere. */
 const FIRST_TIMEOUT_MILLIS = 1_000;
@@ -13,10 +14,10 @@ type Question = typeof wire.ReadSchema | typeof wire.LookUpSchema;
 type Answer = typeof wire.ReadResultSchema | typeof wire.KeyLookupSchema;
 
 /**
- * Whose the positions in a request are. The client's own hold in any history that it moves to. A subscription's
+ * A caller's positions, or whose they are. The client's own hold in any history that it moves to. A subscription's
  * requests may also be made where other calls may not.
  */
-export type Whose = "caller" | "client" | "subscription";
+export type Whose = readonly Given[] | "client" | "subscription";
 
 /** No read goes back behind what this client has seen. */
 export function notGoingBack({ pin }: Cluster, atLeast: bigint | undefined): bigint | undefined {
@@ -29,18 +30,17 @@ export async function ask<I extends Question, O extends Answer>(
   method: Method<I, O>,
   request: MessageInitShape<I> & { atLeast?: bigint; selections?: wire.Selection[] },
   deadline: Deadline,
-  whose: Whose = "caller",
+  whose: Whose = [],
 ): Promise<MessageShape<O>> {
-  const given = [request.atLeast, ...(request.selections ?? []).map(({ after }) => after)];
-  const positions = { caller: given, client: [], subscription: undefined }[whose];
-  if (whose === "caller") request = { ...request, atLeast: notGoingBack(cluster, request.atLeast) };
+  const positions = typeof whose === "string" ? { client: [], subscription: undefined }[whose] : whose;
+  if (typeof whose !== "string") request = { ...request, atLeast: notGoingBack(cluster, request.atLeast) };
   const reach = (reply: MessageShape<O>) => (reply as MessageShape<Answer>).head;
   return repeat(cluster, method, request, deadline, { positions, reach });
 }
 
 interface Repeatable<O extends DescMessage> {
   /** The caller's, in the request. Absent if no caller has made it. */
-  positions?: (bigint | undefined)[];
+  positions?: readonly Given[];
   reach: (reply: MessageShape<O>) => bigint;
   /** How long a healthy node may keep it waiting. */
   waitMillis?: number;
@@ -90,7 +90,7 @@ export async function read(
   selections: wire.Selection[],
   atLeast: bigint | undefined,
   deadline: Deadline,
-  whose: Whose = "caller",
+  whose: Whose = [],
 ): Promise<wire.ReadResult> {
   const result = await ask(cluster, wire.Store.method.read, { selections, atLeast }, deadline, whose);
   for (const [index, whole] of result.matches.entries()) {

@@ -6,6 +6,7 @@ import type { Deadline } from "./deadline.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { forStream, isSparedStreams, type Node } from "./homes.js";
+import type { Given } from "./pin.js";
 import { ask, beyond, notGoingBack, remainder } from "./read.js";
 
 /** A healthy stream has a message at least each second. */
@@ -174,10 +175,10 @@ export async function* scan(
   cluster: Cluster,
   selection: wire.Selection,
   atLeast: bigint | undefined,
+  positions: readonly Given[],
   deadline: () => Deadline,
 ): AsyncGenerator<wire.StoredEvent[]> {
   const madeIn = cluster.pin.historyOfACall;
-  const positions = [atLeast, selection.after];
   let head: bigint | undefined;
   const pages = resuming(cluster, {
     method: wire.Store.method.scan,

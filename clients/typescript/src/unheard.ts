@@ -2,8 +2,8 @@ import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { split } from "./hosts.js";
 
 /**
- * The addresses of a list that gave no answer, and are not those of the cluster that did. The cluster that is meant may
- * be paused or restarting there, while a rehearsal runs at another of them.
+ * The addresses of a list that gave no answer, and that the cluster that did has never known. The cluster that is meant
+ * may be paused or restarting there, while a rehearsal or an unrelated one runs at another of them.
  */
 export class Unheard {
   readonly addresses: string[] = [];
@@ -32,6 +32,8 @@ export class Unheard {
         this.addresses.push(...silent.filter(isItsHost));
       }
     }
+    const knownOnce = new Set(nodes.flatMap(knownTo));
+    this.addresses = this.addresses.filter((address) => !knownOnce.has(address));
     this.#silent = this.addresses.filter((address) => silent.includes(address)).length;
     this.besideARehearsal = nodes.some((node) => node.ancestors.some((each) => !each.sameCluster));
     const hasOtherNames = this.#held.some((address) => !listed.has(address));
@@ -45,10 +47,11 @@ export class Unheard {
 
   /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
   doubtAbout(answering: string): string | undefined {
-    const mayBeItsOwn = this.addresses.length <= this.#unplaced;
-    // A silent address counts twice: a paused node is silent, while a stale address usually refuses.
-    const against = this.addresses.length + (mayBeItsOwn ? 0 : this.#silent);
-    const doubtful = this.besideARehearsal && against >= this.#held.length;
+    // A paused node is silent, while a stale address usually refuses.
+    const silentStrangers = this.addresses.length <= this.#unplaced ? 0 : this.#silent;
+    const doubtful = this.besideARehearsal
+      ? silentStrangers > 0 || this.addresses.length >= this.#held.length
+      : silentStrangers > this.#held.length;
     if (this.addresses.length === 0 || !doubtful) return undefined;
     return (
       `there is no answer from ${this.addresses.join(", ")}, where the cluster ${answering} has no member, so ` +
@@ -60,4 +63,9 @@ export class Unheard {
   get mayHideTheNamedCluster(): boolean {
     return this.#silent > 0 || this.addresses.length > this.#held.length;
   }
+}
+
+/** Those of its present and former members, read replicas among them. */
+function knownTo({ details }: NodeStatus): string[] {
+  return (details?.tree as { knownAddresses?: string[] } | undefined)?.knownAddresses ?? [];
 }

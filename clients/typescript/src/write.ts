@@ -20,9 +20,8 @@ export async function append(
   cluster: Cluster,
   request: Append,
   deadline: Deadline,
-  whose: Whose = "caller",
+  whose: Whose = [],
 ): Promise<AppendResult> {
-  // gRPC cuts off a far larger message without an answer, which would look like Unknown.
   const events = request.followUp ? [...request.events, ...request.followUp.events] : request.events;
   if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
@@ -51,13 +50,13 @@ function reach({ answer }: wire.AppendResult): bigint | undefined {
 async function settle<I extends DescMessage>(
   cluster: Cluster,
   method: Method<I, typeof wire.AppendResultSchema>,
-  request: MessageInitShape<I> & { key: string; condition?: wire.Clause[] },
+  request: MessageInitShape<I> & { key: string },
   deadline: Deadline,
-  whose: Whose = "caller",
+  whose: Whose = [],
 ): Promise<AppendResult> {
-  const { key, condition = [] } = request;
+  const { key } = request;
   const madeIn = cluster.pin.historyOfACall;
-  const positions = whose === "caller" ? condition.map(({ after }) => after) : [];
+  const positions = typeof whose === "string" ? [] : whose;
   // Once an attempt may have reached the log, no refusal of a later one proves anything.
   let inDoubt = false;
   let avoided: Node | undefined;
@@ -82,6 +81,7 @@ async function settle<I extends DescMessage>(
     try {
       ({ answer } = await attempt(cluster, node, method, request, reach, { deadline, failures, avoided }));
     } catch (error) {
+      if (error instanceof InvalidError) return turnedAway(error);
       const failure = explain(error);
       // A node checks the token before it reads the request. Any other failure of the call leaves the outcome open.
       const code = failure.invalid?.code;

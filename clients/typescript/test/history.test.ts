@@ -141,3 +141,30 @@ test("a client that was idle until after a vouch takes positions of the new hist
   pin.follow({ ready: true, ...forked(2n, EVERYONE) } as Parameters<Pin["follow"]>[0]);
   assert.equal(pin.historyOfACall, NEW);
 });
+
+test("a client that was given an earlier history takes back its own positions", async (t) => {
+  const script = { read: [{ head: 5n, matches: [{}] }], append: [committed], subscribe: [[{ through: 6n }, HANG]] };
+  const { kestrel, status } = await scripted(t, script, { history: HISTORY });
+  Object.assign(status, forked(2n, EVERYONE));
+  const [query, other] = [{ tags: ["seat:A1"] }, { tags: ["seat:A2"] }];
+  await assert.rejects(kestrel.read(other, { after: 5 }), stopped);
+
+  const { head } = await kestrel.read(query);
+  assert.equal((await kestrel.append(sale, { condition: { query, after: head } })).kind, "committed");
+  assert.equal((await kestrel.append(sale, { condition: { query, after: 6 } })).kind, "committed");
+  assert.equal((await kestrel.subscribeInBatches(query, { after: head }).next()).value?.through, 6);
+  assert.equal((await kestrel.append(sale, { condition: { query: [], after: 4 }, history: NEW })).kind, "committed");
+
+  assert.equal((await kestrel.append(sale, { condition: { query, after: 4 } })).kind, "invalid");
+  await assert.rejects(kestrel.read(query, { after: head, history: HISTORY }), stopped);
+  await kestrel.read(other);
+  await assert.rejects(kestrel.read(other, { after: 5 }), stopped);
+});
+
+test("a call that names the history of a stored position is judged on any client", async (t) => {
+  const { kestrel, status } = await scripted(t, { append: [committed] });
+  Object.assign(status, forked(2n, EVERYONE));
+  const sell = async (after: number) =>
+    (await kestrel.append(sale, { condition: { query: [], after }, history: HISTORY })).kind;
+  assert.deepEqual([await sell(2), await sell(3)], ["committed", "invalid"]);
+});

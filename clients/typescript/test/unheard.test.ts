@@ -11,12 +11,15 @@ for (const [given, voters, silent, rehearsal, taken] of [
   ["abc", "abx", "", true, true],
   ["abcr", "abc", "r", true, true],
   ["abcrs", "ars", "bc", true, false],
+  ["abcd", "abc", "d", true, false],
+  ["abc", "a", "bc", false, false],
   ["ars", "abc", "rs", false, true],
 ] as const) {
   test(`the list ${given} is ${taken ? "" : "not "}taken for ${voters} beside the silent [${silent}]`, () => {
     const status = create(NodeStatusSchema, {
       node: "a",
       history: "h",
+      details: { tree: { knownAddresses: ["r", "s"] } },
       members: [...voters].map((id) => ({ id, grpcAddress: id, voter: true })),
       ancestors: rehearsal ? [{ sameCluster: false }] : [],
     });

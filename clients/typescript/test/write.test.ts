@@ -161,3 +161,23 @@ describe("when time runs out", { concurrency: true }, () => {
     assert.equal((await kestrel.decide(facts, buy, { key: "order-1", timeout })).kind, "unknown");
   });
 });
+
+test("a balance is exact, however large", async (t) => {
+  const balances = [2n ** 53n + 1n, 6n];
+  const { kestrel } = await scripted(t, {
+    append: balances.map((balance) => answer("declined", { balance, atMost: balance })),
+  });
+  for (const expected of [2n ** 53n + 1n, 6]) {
+    const result = await kestrel.append({ type: "Paid" });
+    assert.deepEqual(result.kind === "declined" && [result.balance, result.atMost], [expected, expected]);
+  }
+});
+
+test("a request that is too large is invalid, wherever its bytes are", async (t) => {
+  const { kestrel, requests } = await scripted(t, {}, { timeout: 3_000 });
+  const text = "x".repeat(60_000);
+  const result = await kestrel.append(Array.from({ length: 600 }, () => ({ type: "Imported", metadata: { text } })));
+  assert.equal(result.kind === "invalid" && result.code, "TOO_LARGE");
+  await assert.rejects(kestrel.read({ tags: Array.from({ length: 600 }, () => text) }), { code: "TOO_LARGE" });
+  assert.deepEqual(requests, []);
+});

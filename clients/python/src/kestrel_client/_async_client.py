@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Iterable
 from contextlib import aclosing, closing
 from datetime import datetime
 from typing import Any, Self
@@ -16,7 +16,7 @@ from ._consumer_calls import ConsumerCalls
 from ._consumers import AsyncConsumers
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
-from ._steps import Call, Calls, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Await, Call, Calls, Pending, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -165,9 +165,10 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
     async def _perform(self, step: Step) -> object:
         try:
             match step:
-                case Call(address, method, request, metadata, timeout):
-                    call: Any = self._channel(address).unary_unary(method)
-                    return await call(request.SerializeToString(), metadata=metadata, timeout=timeout)
+                case Call():
+                    return await self._call(step)
+                case Await(pending, timeout):
+                    return await _await(pending, timeout)
                 case Calls(calls, replied_at):
                     timed = (self._perform_timed(each, replied_at) for each in calls)
                     return await asyncio.gather(*timed, return_exceptions=True)
@@ -197,8 +198,33 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
                 raise Setback("the client is closed") from None
             raise
 
+    async def _call(self, step: Call) -> object:
+        method = self._channel_for(step).unary_unary(step.method)
+        timeout = step.timeout if step.longest is None else step.longest
+        call = method(step.request.SerializeToString(), metadata=step.metadata, timeout=timeout)
+        if step.longest is None:
+            return await call
+        reply, headers = _in_background(call), _in_background(call.initial_metadata())
+        return await _await(Pending(reply, headers.done, call.cancel), step.timeout)
+
     def _dial(self, address: str) -> grpc.aio.Channel:
         target, options = _hosts.target(address)
         if self._credentials is None:
             return grpc.aio.insecure_channel(target, (*CHANNEL_OPTIONS, *options))
         return grpc.aio.secure_channel(target, self._credentials, (*CHANNEL_OPTIONS, *options))
+
+
+def _in_background(work: Awaitable[T]) -> asyncio.Future[T]:
+    """Nobody need look at how it ends."""
+    task = asyncio.ensure_future(work)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task
+
+
+async def _await(pending: Pending, timeout: float) -> object:
+    try:
+        await asyncio.wait([pending.reply], timeout=timeout)
+    except asyncio.CancelledError:
+        pending.cancel()
+        raise
+    return pending.reply.result() if pending.reply.done() else pending

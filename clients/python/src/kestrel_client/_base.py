@@ -15,12 +15,14 @@ import grpc
 
 from . import _wire
 from ._cluster import Cluster
-from ._steps import SUBSCRIBE, Budget, Setback, Subscribe
+from ._steps import SUBSCRIBE, Budget, Call, Setback, Subscribe
 
 ChannelT = TypeVar("ChannelT")
 
 # A node allows 4,096 calls on a connection. One more would wait for another to end, which a subscription never does.
 _STREAMS_PER_CHANNEL = 1000
+# The number of a channel that no stream uses.
+_ASIDE = -1
 
 CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", _wire.MAX_MESSAGE_BYTES),
@@ -120,6 +122,9 @@ class BaseClient(Generic[ChannelT]):
             if (address, number) not in self._channels:
                 self._channels[address, number] = self._dial(address)
             return self._channels[address, number]
+
+    def _channel_for(self, call: Call) -> Any:
+        return self._channel(call.address, _ASIDE if call.aside else 0)
 
     def _open_stream(self, step: Subscribe) -> tuple[Any, Callable[[], None]]:
         """Subscribes on the first channel that has room. Returns the call, and what gives its place back."""

@@ -1,5 +1,6 @@
 """The blocking client."""
 
+import contextlib
 import contextvars
 import queue
 import threading
@@ -18,7 +19,7 @@ from ._consumer_calls import ConsumerCalls
 from ._consumers import Consumers
 from ._facts import Fact, Limits, Logic
 from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
-from ._steps import Call, Calls, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
+from ._steps import Await, Call, Calls, Pending, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
 _EVERYTHING = Query()
@@ -165,9 +166,10 @@ class Client(BaseClient[grpc.Channel]):
     def _perform(self, step: Step) -> object:
         try:
             match step:
-                case Call(address, method, request, metadata, timeout):
-                    call: Any = self._channel(address).unary_unary(method)
-                    return call(request.SerializeToString(), metadata=metadata, timeout=timeout)
+                case Call():
+                    return self._call(step)
+                case Await(pending, timeout):
+                    return _await(pending, timeout)
                 case Calls(calls, replied_at):
                     return self._perform_at_once(calls, replied_at)
                 case Subscribe():
@@ -185,6 +187,21 @@ class Client(BaseClient[grpc.Channel]):
             if self._cluster.closed:
                 raise Setback("the client is closed") from None
             raise
+
+    def _call(self, step: Call) -> object:
+        channel, request = self._channel_for(step), step.request.SerializeToString()
+        # Without threads, as in an `atexit` hook of Python 3.12, it is an ordinary call.
+        with contextlib.suppress(RuntimeError):
+            if step.longest is not None:
+                # Only for a stream of requests does gRPC show the headers before the answer. The wire is the same.
+                reply = channel.stream_unary(step.method).future(iter([request]), step.longest, step.metadata)
+                try:
+                    return reply.result(step.timeout)
+                except grpc.FutureTimeoutError:
+                    headers = threading.Thread(target=reply.initial_metadata, name="kestrel-call", daemon=True)
+                    headers.start()
+                    return Pending(reply, lambda: not headers.is_alive(), reply.cancel)
+        return channel.unary_unary(step.method)(request, metadata=step.metadata, timeout=step.timeout)
 
     def _perform_at_once(self, calls: tuple[Call, ...], replied_at: list[float]) -> list[object]:
         """Not by an executor, which refuses work once the main thread has returned."""
@@ -214,6 +231,13 @@ class Client(BaseClient[grpc.Channel]):
         if self._credentials is None:
             return grpc.insecure_channel(target, (*CHANNEL_OPTIONS, *options))
         return grpc.secure_channel(target, self._credentials, (*CHANNEL_OPTIONS, *options))
+
+
+def _await(pending: Pending, timeout: float) -> object:
+    try:
+        return pending.reply.result(timeout)
+    except grpc.FutureTimeoutError:
+        return pending
 
 
 class _Stream:

@@ -6,6 +6,7 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 
 from google.protobuf.message import Message
 
@@ -16,7 +17,8 @@ from ._homes import PROBE_SECONDS, REVIEW_SECONDS, Homes
 from ._hosts import HostChoice, address_of
 from ._pin import Pin
 from ._proto import admin_pb2
-from ._steps import Budget, Call, Metadata, Setback, Steps
+from ._steps import Budget, Call, Metadata, Pending, Setback, Steps
+from ._transfers import Transfers, may_be_long
 from ._unheard import Unheard
 
 # An attempt that fails after this long was not refused, but left waiting.
@@ -46,6 +48,7 @@ class Cluster:
         self._lock = threading.Lock()
         self._homes = Homes(self._seeds, zone)
         self._hosts = HostChoice()
+        self._transfers = Transfers()
         self._silent_at: dict[str, float] = {}
         self._waited_for: dict[str, float] = {}
         self._current: str | None = None
@@ -140,9 +143,11 @@ class Cluster:
     ) -> Steps[bytes]:
         started = time.monotonic()
         metadata = self.metadata(history)
-        timeout = min(most, budget.for_attempt())
+        call = Call(address, f"/kestrel.v1.{method}", request, metadata, min(most, budget.for_attempt()))
         try:
-            reply: bytes = yield Call(address, f"/kestrel.v1.{method}", request, metadata, timeout)
+            reply: bytes | Pending = yield (replace(call, longest=budget.left()) if may_be_long(call) else call)
+            if isinstance(reply, Pending):
+                return (yield from self._transfers.outwait(call, reply, budget))
         except Setback:
             self.failed(address, budget, started)
             raise

@@ -25,7 +25,7 @@ class Declined(KestrelError):
 
     This is final for the key. Whatever is sent with it later is Declined as a `duplicate`, with this same reason.
     `at_most` is None for a rule with no upper bound. `missing_amount` says that an event lacks one that the rule sums.
-    `stale_receipt` says that the cause is none of these, but that its `ack` had ended.
+    `stale_receipt` says that the cause is none of these, but that its `ack` had ended. That leaves the key open.
     """
 
     limit: int | None

@@ -6,7 +6,7 @@ Each sends a step's result back into the generator, or throws in `Setback` or `I
 
 import random
 import time
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
@@ -29,6 +29,28 @@ class Call:
     method: str
     request: Message
     metadata: Metadata
+    timeout: float
+    # If it is set, the call stays open for so long. After `timeout` the result is then a `Pending`.
+    longest: float | None = None
+    # It takes a second connection, on which nothing waits behind a large message.
+    aside: bool = False
+
+
+@dataclass(frozen=True)
+class Pending:
+    """A call that is still open."""
+
+    reply: Any
+    # A node sends the headers only once it has the answer.
+    has_headers: Callable[[], bool]
+    cancel: Callable[[], object]
+
+
+@dataclass(frozen=True)
+class Await:
+    """Its result is the reply's bytes, or else the `Pending` again."""
+
+    pending: Pending
     timeout: float
 
 
@@ -71,7 +93,7 @@ class Sleep:
     seconds: float
 
 
-Step: TypeAlias = Call | Calls | Subscribe | Receive | Resolve | Sleep
+Step: TypeAlias = Call | Await | Calls | Subscribe | Receive | Resolve | Sleep
 Steps: TypeAlias = Generator[Step, Any, T]
 SUBSCRIBE = "/kestrel.v1.Store/Subscribe"
 

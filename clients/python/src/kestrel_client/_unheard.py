@@ -1,9 +1,11 @@
-"""The addresses of a list that gave no answer, and are not those of the cluster that did.
+"""The addresses of a list that gave no answer, and that the cluster that did has never known.
 
-The cluster that is meant may be paused or restarting there, while a rehearsal runs at another of them.
+The cluster that is meant may be paused or restarting there, while another runs at one of the others.
 """
 
 from collections.abc import Collection, Mapping
+
+from google.protobuf.json_format import MessageToDict
 
 from ._hosts import address_of
 from ._proto.admin_pb2 import NodeStatus
@@ -27,6 +29,8 @@ class Unheard:
                 self.addresses += _hosts_of(address, silent)
             else:
                 (held if address in answers else self.addresses).append(address)
+        known_once = {address for node in nodes for address in _known_to(node)}
+        self.addresses = [address for address in self.addresses if address not in known_once]
         self._held = len(held)
         self._silent = sum(address in silent for address in self.addresses)
         self.beside_a_rehearsal = any(not ancestor.same_cluster for node in nodes for ancestor in node.ancestors)
@@ -37,10 +41,12 @@ class Unheard:
 
     def doubt_about(self, answering: str) -> str | None:
         """For a list with no id: why the cluster that answered cannot be taken for the one that is meant."""
-        may_be_its_own = len(self.addresses) <= self._unplaced
-        # A silent address counts twice: a paused node is silent, while a stale address usually refuses.
-        against = len(self.addresses) + (0 if may_be_its_own else self._silent)
-        doubtful = self.beside_a_rehearsal and against >= self._held
+        # A paused node is silent, while a stale address usually refuses.
+        silent_strangers = 0 if len(self.addresses) <= self._unplaced else self._silent
+        if self.beside_a_rehearsal:
+            doubtful = silent_strangers > 0 or len(self.addresses) >= self._held
+        else:
+            doubtful = silent_strangers > self._held
         if not self.addresses or not doubtful:
             return None
         return (
@@ -51,6 +57,11 @@ class Unheard:
     def may_hide_the_named_cluster(self) -> bool:
         """For a list with an id, at which only another cluster answered: whether its own is worth waiting for."""
         return self._silent > 0 or len(self.addresses) > self._held
+
+
+def _known_to(node: NodeStatus) -> list[str]:
+    """Those of its present and former members, read replicas among them."""
+    return list(MessageToDict(node.details).get("tree", {}).get("knownAddresses", []))
 
 
 def _hosts_of(address: str, hosts: Collection[str]) -> list[str]:

@@ -1,5 +1,7 @@
 package io.kestrel.model;
 
+import java.util.Objects;
+
 /** How far a read must reach. */
 public sealed interface Consistency {
     Consistency FRESH = new Fresh();
@@ -19,5 +21,9 @@ public sealed interface Consistency {
      * majority. Off because the answer may miss acknowledged appends. Use it for displays, or with a position that you
      * know. The gain was not measured, and no journal entry covers it.
      */
-    record AtLeast(Position position) implements Consistency {}
+    record AtLeast(Position position) implements Consistency {
+        public AtLeast {
+            Objects.requireNonNull(position, "position");
+        }
+    }
 }

@@ -3,6 +3,7 @@ package io.kestrel.model;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Appends decided in sequence from one read. The shared condition is checked once, before the first member. Members
@@ -12,6 +13,7 @@ import java.util.List;
  */
 public record Group(Condition shared, List<Append> members) {
     public Group {
+        Objects.requireNonNull(shared, "shared");
         members = List.copyOf(members);
     }
 

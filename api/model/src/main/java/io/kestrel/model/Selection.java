@@ -1,5 +1,7 @@
 package io.kestrel.model;
 
+import java.util.Objects;
+
 /**
  * One question in a read: the events that match {@code query} between two positions, both exclusive, their count, the sum
  * of their amounts, or the type and position of the newest.
@@ -23,6 +25,10 @@ public record Selection(Query query, Position after, Position before, Mode mode,
     }
 
     public Selection {
+        Objects.requireNonNull(query, "query");
+        Objects.requireNonNull(after, "after");
+        Objects.requireNonNull(before, "before");
+        Objects.requireNonNull(mode, "mode");
         if (limit < 0) throw InvalidRequestException.malformed("limit", "must be 0 or more, but is " + limit);
         if (mode == Mode.SUM) Amounts.tagOf(query);
     }

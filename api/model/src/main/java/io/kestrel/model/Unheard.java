@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The addresses of a list that gave no answer, and are not those of the cluster that did. The cluster that is meant may be
- * paused or restarting there, while a rehearsal runs at another of them.
+ * The addresses of a list that gave no answer, and that the cluster that did has never known. The cluster that is meant may be
+ * paused or restarting there, while a rehearsal or an unrelated one runs at another of them.
  *
  * @param silent how many of them let the request wait, and did not turn the connection away
  * @param held how many of the list are the answering cluster's
@@ -39,6 +39,7 @@ public record Unheard(List<String> addresses, int silent, int held, int unplaced
                 unheard.addAll(hostsOf(address, silent));
             }
         }
+        nodes.forEach(node -> unheard.removeAll(knownTo(node)));
         boolean hasOtherNames = !listed.containsAll(held);
         Set<String> unplaced =
                 members.stream().filter(Member::voter).map(Member::id).collect(Collectors.toSet());
@@ -58,9 +59,9 @@ public record Unheard(List<String> addresses, int silent, int held, int unplaced
 
     /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
     public Optional<String> doubtAbout(ClusterId answering) {
-        boolean mayBeItsOwn = addresses.size() <= unplaced;
-        // A silent address counts twice: a paused node is silent, while a stale address usually refuses.
-        boolean doubtful = besideARehearsal && addresses.size() + (mayBeItsOwn ? 0 : silent) >= held;
+        // A paused node is silent, while a stale address usually refuses.
+        int silentStrangers = addresses.size() <= unplaced ? 0 : silent;
+        boolean doubtful = besideARehearsal ? silentStrangers > 0 || addresses.size() >= held : silentStrangers > held;
         if (addresses.isEmpty() || !doubtful) return Optional.empty();
         return Optional.of(
                 "there is no answer from %s, where the cluster %s has no member, so another may be meant. If not, write %s@ before the addresses"
@@ -70,6 +71,14 @@ public record Unheard(List<String> addresses, int silent, int held, int unplaced
     /** For a list with an id, at which only another cluster answered: whether its own is worth waiting for. */
     public boolean mayHideTheNamedCluster() {
         return silent > 0 || addresses.size() > held;
+    }
+
+    /** Those of its present and former members, read replicas among them. */
+    private static List<String> knownTo(NodeStatus node) {
+        return node.details().get("tree") instanceof Map<?, ?> tree
+                        && tree.get("knownAddresses") instanceof List<?> known
+                ? known.stream().map(String::valueOf).toList()
+                : List.of();
     }
 
     private static List<String> hostsOf(String address, Set<String> all) {

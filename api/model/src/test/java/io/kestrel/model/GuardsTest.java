@@ -16,6 +16,20 @@ class GuardsTest {
     private static final Limit SIX = Limit.atMost(6, Query.typeAndTags("Sold", "fan:ada"));
 
     @Test
+    void aNullIsRefusedWhereTheRequestIsMade() {
+        assertThatNullPointerException()
+                .isThrownBy(() -> Clause.noneAfter(Query.ALL, null))
+                .withMessage("after");
+        assertThatNullPointerException().isThrownBy(() -> Clause.noneEver(null)).withMessage("query");
+        assertThatNullPointerException()
+                .isThrownBy(() -> Selection.events(Query.ALL).after(null))
+                .withMessage("after");
+        assertThatNullPointerException()
+                .isThrownBy(() -> Consistency.atLeast(null))
+                .withMessage("position");
+    }
+
+    @Test
     void clausesAddUpInOrder() {
         Clause unsold = Clause.noneEver(Query.tagged("seat:A1"));
         Clause known = Clause.noneEver(Query.ofTypes("Forgotten"));

@@ -1,7 +1,6 @@
 package io.kestrel.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Whether a list with no id may be taken for the cluster that answers at some of it. Capitals are other names. */
+/** Whether a list with no id may be taken for the cluster that answers at some of it. Capitals are other names, and r and s its former replicas. */
 class UnheardTest {
     private static final UUID HISTORY = new UUID(0, 1);
     private static final Ancestor REHEARSED = new Ancestor(
@@ -39,7 +38,9 @@ class UnheardTest {
             a/b/c/r, a/b/c, a/b/c,            -,                true,      true
             a/b/c/r, a/b/c, a/b/c,            r,                true,      true
             a/b/c/r/s, a/r/s, a/r/s,          b/c,              true,      false
-            a/b/c,  a/x/y,  a,                b/c,              false,     true
+            a/b/c/d, a/b/c, a/b/c,            d,                true,      false
+            a/b/c,  a/x/y,  a,                b/c,              false,     false
+            a/r/s,  a/x/y,  a,                r/s,              false,     true
             a/b/c,  a/x/y,  a,                -,                false,     true
             a/b/c,  a/b/x,  a/b,              c,                false,     true
             A/B/C,  a/b/c,  A,                B/C,              false,     true
@@ -51,9 +52,7 @@ class UnheardTest {
 
     @Test
     void anUnrelatedNodeIsNotTakenBesideTwoPausedVoters() {
-        assumeFalse(
-                isTaken("a/b/c", "a", "a", "b/c", false),
-                "expected failure: a list with no id reaches an unrelated cluster while its own voters are paused");
+        assertThat(isTaken("a/b/c", "a", "a", "b/c", false)).isFalse();
     }
 
     private static boolean isTaken(String list, String voters, String answering, String silent, boolean rehearsal) {
@@ -76,7 +75,7 @@ class UnheardTest {
                             HISTORY,
                             null,
                             members,
-                            Map.of(),
+                            Map.of("tree", Map.of("knownAddresses", List.of("r", "s"))),
                             ancestors));
         }
 

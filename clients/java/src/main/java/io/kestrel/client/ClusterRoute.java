@@ -202,8 +202,10 @@ final class ClusterRoute extends Route implements Store {
         for (Node node : members.all()) {
             Exchange exchange = node.openExchange();
             if (exchange == null) continue;
-            appendsStuck |= reviewAppends(node, exchange);
-            reviewReads(node, exchange);
+            if (!exchange.isTransferring()) {
+                appendsStuck |= reviewAppends(node, exchange);
+                reviewReads(node, exchange);
+            }
             exchange.review(RECONNECT_AFTER_TICKS);
         }
         if (appendsStuck) members.probe();

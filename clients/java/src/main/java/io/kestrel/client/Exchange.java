@@ -60,6 +60,8 @@ final class Exchange implements Stream.Listener {
     private long appliedTerm;
     private long newestAnsweredTick;
     private long silentSinceTick;
+    private long wholeMessageTick;
+    private boolean midMessage;
     private boolean flushDue;
     private boolean pingDue;
     private boolean awaitingPong;
@@ -107,6 +109,11 @@ final class Exchange implements Stream.Listener {
     /** Not even a ping is answered. A slow append alone proves nothing: the leader holds losers until their turn. */
     boolean isSilent() {
         return silentTicks() >= SILENT_AFTER_TICKS && silentTicks() >= SILENT_AFTER_TICKS + route.slackTicks();
+    }
+
+    /** One large message is on its way, in either direction, and moves. What waits behind it says nothing against the node. */
+    boolean isTransferring() {
+        return midMessage && silentSinceTick - wholeMessageTick >= Route.REVIEW_EVERY_TICKS && !isSilent();
     }
 
     long silentTicks() {
@@ -203,11 +210,24 @@ final class Exchange implements Stream.Listener {
         while (message.sizeBytes() < MESSAGE_BYTES && sentId < attempts.lastId) {
             Attempt attempt = attempts.get(++sentId);
             if (attempt == null) continue;
-            Call<?> call = attempt.call();
-            if (!attempt.isCurrent()) forget(attempt);
-            else call.writeTo(message, sentId, timeoutMillis(call.deadlineNanos - nowNanos), attempt.number());
+            if (attempt.isCurrent()) write(attempt, message, nowNanos);
+            else forget(attempt);
         }
         return message.sizeBytes() > 0;
+    }
+
+    /** A request that cannot be encoded fails alone. */
+    private void write(Attempt attempt, RequestsMessage message, long nowNanos) {
+        Call<?> call = attempt.call();
+        int sizeBefore = message.sizeBytes();
+        try {
+            call.writeTo(message, attempt.id(), timeoutMillis(call.deadlineNanos - nowNanos), attempt.number());
+        } catch (RuntimeException failure) {
+            message.truncate(sizeBefore);
+            forget(attempt);
+            var invalid = InvalidRequestException.malformed("request", "cannot be encoded: " + failure);
+            route.loop.later(() -> settle(attempt, new Answer.ToAnyCall(invalid.answer())));
+        }
     }
 
     /** A little short of the deadline, so that an answer which the node holds until the last moment still counts. */
@@ -217,9 +237,17 @@ final class Exchange implements Stream.Listener {
     }
 
     @Override
+    public void onProgress() {
+        silentSinceTick = route.loop.ticks();
+        midMessage = true;
+    }
+
+    @Override
     public void onMessage(byte[] bytes, int length) throws IOException {
         Wire.Replies news = reader.news(bytes, length);
         silentSinceTick = route.loop.ticks();
+        wholeMessageTick = silentSinceTick;
+        midMessage = false;
         node.answered();
         if (news.hasPong()) awaitingPong = false;
         if (news.getAppliedTerm() != 0) appliedTerm = news.getAppliedTerm();

@@ -343,6 +343,11 @@ final class Feed<T> {
         }
 
         @Override
+        public void onProgress() {
+            quietSinceTick = route.loop.ticks();
+        }
+
+        @Override
         public void onClose(Status status, Metadata trailers) {
             route.loop.later(() -> {
                 if (!equals(leg)) return;

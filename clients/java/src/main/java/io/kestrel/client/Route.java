@@ -55,7 +55,7 @@ abstract class Route implements Task.Owner {
     /** Something waits to be tried again, so it gets every tick. Otherwise its reviews are enough. */
     boolean alert = true;
 
-    private boolean closed;
+    private volatile boolean closed;
     private long warnAtTick;
 
     Route(Loop loop, Credentials credentials, Pin pin) {

@@ -26,6 +26,15 @@ import org.junit.jupiter.api.Test;
 /** What {@code decide} does with an idempotency key, its own or the caller's. */
 class DecideKeysTest extends DecideFixture {
     @Test
+    void anEndedReceiptIsNoFinalNo() {
+        var stale = new AppendResult.Declined(new AppendResult.StaleReceipt("sales"), Position.START, false);
+        cluster.onAppend = group -> List.of(stale);
+
+        assertThat(client.decide(buy("A1").whenDeclined(declined -> "taken").withKey("order-17")))
+                .isEqualTo(new Failed<>(stale, "order-17", 0));
+    }
+
+    @Test
     void findsItsOwnEarlierSuccessBeforeSayingNo() {
         client.decide(buy("A1").withKey("order-17"));
 

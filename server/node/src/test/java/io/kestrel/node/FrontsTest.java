@@ -126,6 +126,21 @@ class FrontsTest {
     }
 
     @Test
+    void aFrontThatLagsGivesTheTermOfTheLeadersAnswer() throws InterruptedException {
+        long before = front.store().appliedTerm();
+        leader.consensus.stepDown();
+        leader.consensus.lead();
+        leader.consensus.stepDown();
+        leader.consensus.lead();
+
+        assertThat(commit(front.send(buy("seat:1")))).isInstanceOf(Committed.class);
+
+        assertThat(front.store().appliedTerm())
+                .isEqualTo(leader.store().appliedTerm())
+                .isGreaterThan(before);
+    }
+
+    @Test
     void soDoesARule() throws InterruptedException {
         RuleChange change = RuleChange.set(Rule.onPrefix("once", "seat:", 1, "Sold"));
         commit(front.node.administration().changeRule(change, ScriptedNode.caller()));

@@ -35,6 +35,11 @@ final class ProtoWriter {
         return this;
     }
 
+    /** Drops what was written after it had this size. */
+    void truncate(int earlierSize) {
+        size = earlierSize;
+    }
+
     void number(int field, long value) {
         if (value != 0) presentNumber(field, value);
     }

@@ -50,6 +50,11 @@ public final class RequestsMessage {
         return out.size();
     }
 
+    /** Takes back what was added since it had this size. */
+    public void truncate(int earlierSizeBytes) {
+        out.truncate(earlierSizeBytes);
+    }
+
     /** Its bytes, which hold until it is cleared. */
     public Encoded finish() {
         return out.finish();

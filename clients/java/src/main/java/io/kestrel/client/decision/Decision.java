@@ -4,6 +4,7 @@ import io.kestrel.client.flow.Task;
 import io.kestrel.model.AppendExtras;
 import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.Declined;
+import io.kestrel.model.AppendResult.StaleReceipt;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
@@ -199,6 +200,8 @@ public final class Decision<R> {
 
     @Nullable
     R reasonFor(Declined declined) {
+        // It leaves the key open, so it is no final "no".
+        if (declined.reason() instanceof StaleReceipt) return null;
         if (declined.reason() instanceof BrokenLimit broken) {
             for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
                 if (bound.index == broken.limit()) return bound.reason;

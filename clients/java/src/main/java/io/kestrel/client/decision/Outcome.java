@@ -32,7 +32,7 @@ public sealed interface Outcome<R> {
      * No answer was reached that the decision has a reason for.
      *
      * @param answer Refused (this call appended nothing), Invalid, Unknown (decide again with {@code key} to settle it, or
-     *     abandon that key), or a Declined that {@link Decision#whenDeclined} does not explain
+     *     abandon that key), or a Declined that {@link Decision#whenDeclined} does not explain, or whose receipt had ended
      * @param key empty with a Declined, unless the caller chose it
      */
     record Failed<R>(AppendResult answer, String key, int conflicts) implements Outcome<R> {}

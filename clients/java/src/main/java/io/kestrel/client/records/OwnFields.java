@@ -3,14 +3,25 @@ package io.kestrel.client.records;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The fields that a class adds to a list, a map, a number or the like, which Jackson writes as if it were the JDK's own. */
 final class OwnFields {
+    /** Their lists and maps hold a session, a locale or the like, and none of the application's data beside the elements. */
+    private static final Pattern OF_A_LIBRARY = Pattern.compile("(org\\.(hibernate|springframework|jooq|bson)"
+            + "|org\\.eclipse\\.(persistence|collections)|org\\.apache\\.(openjpa|avro|commons\\.collections4?)"
+            + "|com\\.google\\.(common|gson|protobuf)|io\\.(ebean|vavr)|it\\.unimi|kotlinx?|scala|groovy|clojure)\\.");
+
     private OwnFields() {}
 
     /** All that are neither static nor transient, the inherited ones too. */
@@ -36,8 +47,9 @@ final class OwnFields {
         return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
     }
 
-    /** What is declared as a {@code List} promises only its elements. A library's list also has a session or a locale, but hides it. */
+    /** Any field may be data, except a hidden one of a known library's class that is not the declared one. */
     static boolean isPromised(Field field, JavaType declared) {
+        if (!OF_A_LIBRARY.matcher(field.getDeclaringClass().getName()).lookingAt()) return true;
         if (Modifier.isPublic(field.getModifiers()) || declared.isTypeOrSubTypeOf(field.getDeclaringClass()))
             return true;
         for (int i = 0; i < declared.containedTypeCount(); i++) {
@@ -58,8 +70,18 @@ final class OwnFields {
                 || Iterable.class.isAssignableFrom(type)
                 || Map.class.isAssignableFrom(type);
         boolean isShown = bean.findProperties().stream()
-                .anyMatch(property -> property.getName().equals(field.getName()));
+                        .anyMatch(property -> property.getName().equals(field.getName()))
+                || Arrays.stream(owner.getClass().getMethods())
+                        .anyMatch(method -> method.getParameterCount() == 0
+                                && method.getName().equals(field.getName())
+                                && !isOfACollection(method));
         return (isMachinery && (!isShown || field.getName().equals("size"))) || isPartOf(owner, field);
+    }
+
+    private static boolean isOfACollection(Method method) {
+        return Stream.of(List.class, NavigableSet.class, NavigableMap.class)
+                .flatMap(type -> Arrays.stream(type.getMethods()))
+                .anyMatch(usual -> usual.getName().equals(method.getName()));
     }
 
     private static boolean inheritsItsStorage(Class<?> type) {

@@ -159,7 +159,7 @@ final class FrameReader extends ByteToMessageDecoder {
         @Override
         public void onWindowUpdateRead(ChannelHandlerContext socket, int id, int bytes) {
             Stream stream = connection.stream(id);
-            if (stream != null) stream.widen(bytes);
+            if (stream != null) stream.onWindowUpdate(bytes);
             else if (id == 0) connection.widen(bytes);
         }
     }

@@ -24,6 +24,9 @@ public final class Stream {
         /** {@link #isReady} may have become true. */
         default void onReady() {}
 
+        /** A part of a message has arrived, or the node has taken more of what is sent. */
+        default void onProgress() {}
+
         /** The last word, after every message that arrived. */
         void onClose(Status status, Metadata details);
     }
@@ -100,6 +103,11 @@ public final class Stream {
         widen(window);
     }
 
+    void onWindowUpdate(int bytes) {
+        if (!over) listener.onProgress();
+        widen(bytes);
+    }
+
     void widen(int bytes) {
         sendWindow += bytes;
         drain();
@@ -154,6 +162,7 @@ public final class Stream {
                 if (paused || !held.isEmpty()) held.add(Arrays.copyOf(incoming.bytes(), incoming.length()));
                 else hand(incoming.bytes(), incoming.length());
             }
+            if (ending == null && !incoming.isBetweenMessages()) listener.onProgress();
         } catch (StatusException unacceptable) {
             fail(unacceptable.getStatus());
         }

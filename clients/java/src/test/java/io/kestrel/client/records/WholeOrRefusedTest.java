@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashBiMap;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import java.io.File;
@@ -121,7 +123,6 @@ class WholeOrRefusedTest {
         }
     }
 
-    /** As the row of a database library is. */
     @SuppressWarnings("serial")
     public static final class Columns extends HashMap<String, Object> {
         private final Locale locale = Locale.ROOT;
@@ -228,13 +229,26 @@ class WholeOrRefusedTest {
     }
 
     @Test
-    void whatIsDeclaredAsAListOrAMapIsStoredByItsElements() {
+    void onlyALibrarysListOrMapIsStoredByItsElements() {
         record Found(List<String> seats, Map<String, Object> first, List<Map<String, Object>> all) {}
         record Declared(Columns columns) {}
         var columns = new Columns();
-        columns.put("seats", new NamedRow("A"));
+        var discounted = new Row(0, "A1") {
+            private final int percent = 10;
 
-        comesBack(new Found(new NamedRow("A"), columns, List.of(columns)));
+            @SuppressWarnings("unused")
+            public int percent() {
+                return percent;
+            }
+        };
+        Map<String, Object> row = HashBiMap.create(Map.of("name", "gig", "price", "80"));
+
+        comesBack(new Found(ArrayListMultimap.<String, String>create().get("A"), row, List.of(row)));
+        isRefused(new Found(new NamedRow("A"), Map.of(), List.of()), "NamedRow.name");
+        isRefused(new Found(discounted, Map.of(), List.of()), ".percent");
+        isRefused(new Found(List.of(), columns, List.of()), "Columns.locale");
+        isRefused(new Found(List.of(), Map.of(), List.of(columns)), "Columns.locale");
+        isRefused(new Noted(columns), "Columns.locale");
         isRefused(new Declared(columns), "Columns.locale");
     }
 

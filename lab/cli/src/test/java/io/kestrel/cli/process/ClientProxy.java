@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class ClientProxy implements AutoCloseable {
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
     private final AtomicLong bytesUntilBreak = new AtomicLong();
+    private volatile long nanosAByte;
 
     /** Puts the proxy in front of a node, which then names it to clients as its own address. */
     NodeSpec before(NodeSpec spec) {
@@ -72,6 +74,11 @@ final class ClientProxy implements AutoCloseable {
         bytesUntilBreak.set(replyBytes);
     }
 
+    /** For each connection, each way. */
+    void slowDownTo(long bytesASecond) {
+        nanosAByte = TimeUnit.SECONDS.toNanos(1) / bytesASecond;
+    }
+
     boolean hasBroken() {
         return bytesUntilBreak.get() <= 0;
     }
@@ -94,6 +101,7 @@ final class ClientProxy implements AutoCloseable {
     /** Ends every fault and every connection. */
     void reset() {
         faults.clear();
+        nanosAByte = 0;
         reachAll();
         breakAfter(0);
         connections.forEach(Connection::close);
@@ -179,6 +187,7 @@ final class ClientProxy implements AutoCloseable {
                 InputStream in = client.getInputStream();
                 byte[] buffer = new byte[1 << 16];
                 for (int length = in.read(buffer); length > 0; length = in.read(buffer)) {
+                    LockSupport.parkNanos(length * nanosAByte);
                     if (delayed == null) carry(Arrays.copyOf(buffer, length));
                 }
             } catch (IOException broken) {
@@ -204,6 +213,7 @@ final class ClientProxy implements AutoCloseable {
                 byte[] buffer = new byte[1 << 16];
                 for (int length = in.read(buffer); length > 0; length = in.read(buffer)) {
                     replied.complete(true);
+                    LockSupport.parkNanos(length * nanosAByte);
                     long allowed = bytesUntilBreak.getAndAdd(-length);
                     if (allowed > 0 && allowed <= length) break;
                     if (!losesReplies) client.getOutputStream().write(buffer, 0, length);

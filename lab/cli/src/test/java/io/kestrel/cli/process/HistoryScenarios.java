@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /** Which cluster a client goes to, and who carries on when that begins a new history. Most have a cluster of their own. */
-abstract class HistoryScenarios extends ClientScenarioFixture {
+abstract class HistoryScenarios extends SlowLinkScenarios {
     private final List<DrivenClient> others = new ArrayList<>();
 
     @AfterEach

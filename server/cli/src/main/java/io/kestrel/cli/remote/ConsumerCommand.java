@@ -44,6 +44,9 @@ public final class ConsumerCommand {
                 description = "Begin after this position. The default is 0.")
         long after;
 
+        @Mixin
+        HistoryOption history = new HistoryOption();
+
         @Option(
                 names = "--order-by",
                 paramLabel = "PREFIX",
@@ -85,7 +88,7 @@ public final class ConsumerCommand {
                 Duration.ofMillis(Math.round(settings.ackWithinSeconds * 1000)),
                 settings.strict);
         ConsumerLimits.validate(consumer);
-        try (KestrelClient client = connection.open()) {
+        try (KestrelClient client = connection.open(settings.history.given)) {
             client.consumers().put(consumer);
             ConsumerStatus status = statusOf(name, client);
             output.result(

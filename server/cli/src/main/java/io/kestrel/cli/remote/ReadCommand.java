@@ -42,6 +42,9 @@ public final class ReadCommand implements Runnable {
     @Option(names = "--after", paramLabel = "POSITION", description = "Only events after this position.")
     long after;
 
+    @Mixin
+    HistoryOption history = new HistoryOption();
+
     @Option(names = "--before", paramLabel = "POSITION", description = "Only events before this position.")
     long before = Position.END.value();
 
@@ -104,7 +107,7 @@ public final class ReadCommand implements Runnable {
         }
         if (until != null) throw CommandFailure.invalid("--until goes with --export. Other reads take --before.");
         var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode(), limit);
-        connection.read(client -> {
+        connection.read(history.given, client -> {
             if (count || sum) printFigure(client.read(Read.of(selection).with(consistency)));
             else if (newest) printNewest(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
@@ -130,6 +133,12 @@ public final class ReadCommand implements Runnable {
                 || limit != Selection.NO_LIMIT
                 || before != Position.END.value())
             throw CommandFailure.invalid("--export prints the whole history. Only --after and --until can narrow it.");
+        // The batches are fetched past the client, so a read has it judge the position.
+        if (history.given != null)
+            connection.read(
+                    history.given,
+                    client -> client.read(Read.of(Selection.count(Query.ALL).after(Position.of(after)))
+                            .with(consistency)));
         new Export(connection, output, Position.of(after).value(), consistency, until).print();
     }
 

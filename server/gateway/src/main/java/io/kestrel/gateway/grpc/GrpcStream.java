@@ -21,6 +21,8 @@ final class GrpcStream {
     /** Fixed, because a self-tuning window costs a ping and its answer for nearly every small message. */
     static final int WINDOW_BYTES = 2 << 20;
 
+    private static final long TRICKLE_NANOS = 50_000_000;
+
     /** Each message is preceded by a flag for compression and by its length. */
     static final int PREFIX_BYTES = 5;
 
@@ -64,6 +66,7 @@ final class GrpcStream {
     private int offset = -PREFIX_BYTES;
 
     private long sendWindow;
+    private long acknowledgedNanos = System.nanoTime();
     private int unacknowledgedBytes;
     private @Nullable StatusRuntimeException status;
     private boolean sending;
@@ -245,10 +248,15 @@ final class GrpcStream {
         offset = -PREFIX_BYTES;
     }
 
-    /** A client that does not read may not go on sending. */
+    /** A client that does not read may not go on sending. One whose message is slow to arrive hears that it is moving. */
     private void acknowledge() {
-        if (unacknowledgedBytes < WINDOW_BYTES / 4 || halfClosed || ended || !isReady()) return;
+        boolean trickles = unacknowledgedBytes > 0
+                && reader != null
+                && reader.isMidMessage()
+                && System.nanoTime() - acknowledgedNanos > TRICKLE_NANOS;
+        if ((unacknowledgedBytes < WINDOW_BYTES / 4 && !trickles) || halfClosed || ended || !isReady()) return;
         connection.writer.windowUpdate(id, unacknowledgedBytes);
         unacknowledgedBytes = 0;
+        acknowledgedNanos = System.nanoTime();
     }
 }

@@ -104,6 +104,10 @@ final class MessageReader {
     }
 
     /** Returns whether a message has begun. */
+    boolean isMidMessage() {
+        return missingBytes > 0;
+    }
+
     private boolean readPrefix(ByteBuf data) {
         for (; prefixBytes < GrpcStream.PREFIX_BYTES; prefixBytes++) {
             if (!data.isReadable()) return false;

@@ -18,8 +18,11 @@ import java.util.function.ObjIntConsumer;
  * so the rest are asked for with the ticket.
  *
  * <pre>
- * ticket:8 (request:4 (first:8 last:8 | 0:8 length:4 GroupResult))*
+ * ticket:8 (request:4 (first:8 last:8 | 0:8 length:4 GroupResult))* [request:4 term:8 END:8]
  * </pre>
+ *
+ * <p>The term is that of a committed entry at or after every position in the answers. Its record has the shape of a second answer
+ * to the last request, which a front of protocol 4 passes over.
  */
 public final class Verdicts {
     /** In place of a ticket, when no answer is left to come. */
@@ -27,15 +30,19 @@ public final class Verdicts {
 
     private static final int COMMITTED_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
+    private static final long MARK_OF_A_TERM = Position.END.value();
+
     private ByteBuffer out;
+    private int lastRequest;
 
     public Verdicts(int expectedRequests) {
-        out = ByteBuffer.allocate(Long.BYTES + COMMITTED_BYTES * expectedRequests)
+        out = ByteBuffer.allocate(Long.BYTES + COMMITTED_BYTES * (expectedRequests + 1))
                 .position(Long.BYTES);
     }
 
     /** @param answers one for each member, or one refusal for them all */
     public void add(int request, List<AppendResult> answers) {
+        lastRequest = request;
         if (answers.size() == 1 && answers.getFirst() instanceof Committed done && !done.duplicate()) {
             withRoomFor(COMMITTED_BYTES)
                     .putInt(request)
@@ -55,7 +62,10 @@ public final class Verdicts {
         return out.position();
     }
 
-    public byte[] finish(long ticket) {
+    /** Only after an answer has been added. */
+    public byte[] finish(long ticket, long term) {
+        if (term > 0)
+            withRoomFor(COMMITTED_BYTES).putInt(lastRequest).putLong(term).putLong(MARK_OF_A_TERM);
         byte[] bytes = out.putLong(0, ticket).array();
         return out.hasRemaining() ? Arrays.copyOf(bytes, out.position()) : bytes;
     }
@@ -67,6 +77,7 @@ public final class Verdicts {
         while (in.hasRemaining()) {
             int request = in.getInt();
             long first = in.getLong();
+            if (first != 0 && in.getLong(in.position()) == MARK_OF_A_TERM) break;
             visitor.accept(
                     first == 0
                             ? decodeResult(Forwarded.readPart(in))
@@ -74,6 +85,17 @@ public final class Verdicts {
                     request);
         }
         return ticket;
+    }
+
+    /** 0 if the sender did not say. */
+    public static long termOf(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
+        while (in.hasRemaining()) {
+            long first = in.position(in.position() + Integer.BYTES).getLong();
+            if (first == 0) Forwarded.readPart(in);
+            else if (in.getLong() == MARK_OF_A_TERM) return first;
+        }
+        return 0;
     }
 
     private static List<AppendResult> decodeResult(ByteBuffer groupResult) {

@@ -98,7 +98,9 @@ public final class Appends implements AutoCloseable {
         var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         this.asLeader = largeAppends::pass;
 
-        this.uplink = new Uplink(tuning.batchInterval().dividedBy(2), consensus, network, state.indexed(), workers);
+        var terms = state.applied().terms();
+        this.uplink = new Uplink(
+                tuning.batchInterval().dividedBy(2), consensus, network, state.indexed(), workers, terms::heardOf);
         var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
         this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
 
@@ -112,7 +114,7 @@ public final class Appends implements AutoCloseable {
         state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
 
         var callers = new RemoteCallers(network, memory, workers.deadlines());
-        var receipts = new Receipts(network, workers.deadlines(), workers.verdicts());
+        var receipts = new Receipts(network, workers.deadlines(), workers.verdicts(), terms::latest);
         var intake = new Intake(network, callers, receipts, fronts, workers);
         network.serve(
                 PeerServices.CONFIRM_FINDINGS,

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the answers to each bundle that this node has taken in, and sends them back in as few {@link Verdicts} as delays none. */
@@ -35,10 +36,11 @@ final class Receipts {
 
     private final Deadlines deadlines;
     private final Executor afterThisRound;
+    private final LongSupplier committedTerm;
 
     /** @param afterThisRound the one thread that gives a round's answers, so that a task runs when it has given them all */
-    Receipts(PeerNetwork network, Deadlines deadlines, Executor afterThisRound) {
-
+    Receipts(PeerNetwork network, Deadlines deadlines, Executor afterThisRound, LongSupplier committedTerm) {
+        this.committedTerm = committedTerm;
         this.deadlines = deadlines;
         this.afterThisRound = afterThisRound;
         network.serve(
@@ -113,7 +115,7 @@ final class Receipts {
                 one.charge().release();
                 unsent--;
             }
-            if (unsent == 0) return verdicts.finish(Verdicts.COMPLETE);
+            if (unsent == 0) return verdicts.finish(Verdicts.COMPLETE, committedTerm.getAsLong());
 
             sentNanos = System.nanoTime();
             if (ticket == Verdicts.COMPLETE) {
@@ -121,7 +123,7 @@ final class Receipts {
                 byTicket.put(ticket, this);
                 afterThisRound.execute(() -> deadlines.watch(this));
             }
-            return verdicts.finish(ticket);
+            return verdicts.finish(ticket, committedTerm.getAsLong());
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The appends of one bundle that has left. Unless it certainly never arrived, one that gets no verdict is Unknown. */
@@ -24,6 +25,7 @@ final class Shipment implements Deadlines.Watched {
     private final String address;
     private final long term;
     private final long salt;
+    private final LongConsumer onCommittedTerm;
 
     /** One that has its answer is let go, since it is no longer charged for. */
     private final AtomicReferenceArray<@Nullable PendingAppend> appends;
@@ -32,7 +34,15 @@ final class Shipment implements Deadlines.Watched {
     private final long lastDeadlineNanos;
     private long termHeldNanos = sentNanos;
 
-    Shipment(Consensus consensus, PeerNetwork network, String address, long term, long salt, List<PendingAppend> sent) {
+    Shipment(
+            Consensus consensus,
+            PeerNetwork network,
+            String address,
+            long term,
+            long salt,
+            LongConsumer onCommittedTerm,
+            List<PendingAppend> sent) {
+        this.onCommittedTerm = onCommittedTerm;
         this.consensus = consensus;
         this.network = network;
         this.address = address;
@@ -68,6 +78,7 @@ final class Shipment implements Deadlines.Watched {
     }
 
     private void onVerdicts(byte[] reply) {
+        onCommittedTerm.accept(Verdicts.termOf(reply));
         long ticket = Verdicts.read(reply, this::answer);
         if (ticket != Verdicts.COMPLETE)
             call(

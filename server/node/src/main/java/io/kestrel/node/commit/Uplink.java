@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /** Gathers a node's appends into bundles, for the leader or, from a read replica, for its parent. A lone one leaves at once. */
@@ -37,12 +38,20 @@ final class Uplink implements AutoCloseable {
     private final Deadlines deadlines;
     private final long intervalNanos;
     private final Loop loop;
+    private final LongConsumer onCommittedTerm;
 
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
     private final long salt = ThreadLocalRandom.current().nextLong() & Caller.CONNECTION_MASK;
 
     /** @param interval the least time between bundles that are not full. Without it they would shrink to a few appends. */
-    Uplink(Duration interval, Consensus consensus, PeerNetwork network, IndexedLog indexed, Workers workers) {
+    Uplink(
+            Duration interval,
+            Consensus consensus,
+            PeerNetwork network,
+            IndexedLog indexed,
+            Workers workers,
+            LongConsumer onCommittedTerm) {
+        this.onCommittedTerm = onCommittedTerm;
         this.consensus = consensus;
         this.network = network;
         this.indexed = indexed;
@@ -82,7 +91,8 @@ final class Uplink implements AutoCloseable {
         }
 
         if (!appends.isEmpty()) {
-            var shipment = new Shipment(consensus, network, upstream.peerAddress(), term, salt, appends);
+            var shipment =
+                    new Shipment(consensus, network, upstream.peerAddress(), term, salt, onCommittedTerm, appends);
             shipment.send(new Bundle(network.self().id(), salt + indexed.replacements(), requests));
             deadlines.watch(shipment);
         }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ public final class AppliedTerms {
     private final SegmentLog log;
     private final LongSupplier durableIndex;
     private final Map<Fork, List<TermEnd>> kept = new ConcurrentHashMap<>();
+    private final AtomicLong heard = new AtomicLong();
     private volatile long latest;
 
     AppliedTerms(SegmentLog log, LongSupplier durableIndex) {
@@ -35,8 +37,14 @@ public final class AppliedTerms {
         latest = term;
     }
 
+    /** The leader's answers to forwarded appends may have positions that this node has yet to apply, and come with its term. */
+    public void heardOf(long committedTerm) {
+        heard.accumulateAndGet(committedTerm, Math::max);
+    }
+
+    /** The term of a committed entry at or after every position that this node has handed out. */
     public long latest() {
-        return latest;
+        return Math.max(latest, heard.get());
     }
 
     /** Until then the disk may hold a deposed leader's entries there, and {@link #ancestorsOf} would stop sound clients. */

@@ -39,6 +39,7 @@ final class Feeder implements AutoCloseable {
     private final Member self;
     private final TreeOptions options;
     private final FeedSource source;
+    private final KnownAddresses knownAddresses = new KnownAddresses();
     private final Consensus consensus;
     private final BooleanSupplier sound;
     private final BooleanSupplier ready;
@@ -101,6 +102,10 @@ final class Feeder implements AutoCloseable {
         return children.all().stream().map(child -> child.member).toList();
     }
 
+    List<String> knownAddresses() {
+        return knownAddresses.all();
+    }
+
     /** This node and all below it. */
     SubtreeSummary subtree() {
         NodeStatus.Role role = consensus.role();
@@ -156,6 +161,11 @@ final class Feeder implements AutoCloseable {
         children.dropSilent(nowNanos);
         source.tend(subtree(), !children.all().isEmpty());
         clusterView = source.clusterView(subtree());
+        if (clusterView instanceof ClusterView current && ready.getAsBoolean()) {
+            knownAddresses.note(current.fleet().sample());
+            knownAddresses.note(children());
+            knownAddresses.note(current.voters());
+        }
         clusterViewNanos = nowNanos;
         newsCount = news;
     }

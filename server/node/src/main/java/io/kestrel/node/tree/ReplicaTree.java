@@ -88,6 +88,7 @@ public final class ReplicaTree implements AutoCloseable {
         Map<String, String> children = new TreeMap<>();
         feeder.children().forEach(child -> children.put(child.id(), child.grpcAddress()));
         details.put("children", children);
+        details.put("knownAddresses", feeder.knownAddresses());
         return details;
     }
 

@@ -49,12 +49,12 @@ class IntakeTest {
     private final BlockingQueue<PendingAppend> arrived = new LinkedBlockingQueue<>();
 
     private final IndexedLog indexed = new IndexedLog(workers.deadlines(), Runnable::run);
-    private final Uplink uplink = new Uplink(Duration.ZERO, following(), follower, indexed, workers);
+    private final Uplink uplink = new Uplink(Duration.ZERO, following(), follower, indexed, workers, _ -> {});
 
     @BeforeEach
     void serve() {
         var callers = new RemoteCallers(leader, memory, workers.deadlines());
-        var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts());
+        var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts(), () -> 1);
         var fronts = new FrontChecks(following(), () -> null, indexed, workers.resolves());
         new Intake(leader, callers, receipts, fronts, workers).serve(PeerServices.BUNDLE, arrived::add);
     }

@@ -1,0 +1,19 @@
+# A list with no id reached an unrelated cluster while its own voters were paused
+
+**Found by** `UnheardTest`, as what [the narrowed rule](list-with-no-id-refuses-a-healthy-cluster.md) had left open.
+
+**How it showed.** Two voters were paused, and a test cluster ran at the third address. New clients used it. They also used a drill that had three addresses beside one silent.
+
+**Cause.** A client could not tell another cluster's paused voters from the answering cluster's hung replicas, since those drop out of its members.
+
+**Fix.** Each node remembers the addresses at which it has seen a member, and its status lists them as `details.tree.knownAddresses`. Those count for nothing. So the rule can
+be strict about the rest: no cluster is taken if silent ones outnumber its own, and a possible rehearsal is not taken beside any.
+
+**What no rule can do.** If the other addresses *refuse* connections, take two runs. In one, the real cluster is down there, and a drill or a test cluster has the rest. In the other, the
+answering cluster is the real one, restored or founded in just that way, and the list is stale. The list, the statuses and the refusals are the same, so the client acts alike, and stale lists
+must go on working. That also holds for one silent address beside one that answers, which is a list with a machine that is off. Only the id tells.
+
+**Tests.** `UnheardTest`, `test_unheard.py` and `unheard.test.ts`, with the same rows.
+
+**Cost.** The addresses are kept in memory, up to 128. A list needs the id if most of it is silent, and has been since before the answering nodes started. So does a restored cluster's, with one such address.
+Nodes of the previous release list none.

@@ -1,0 +1,16 @@
+# A record lost the private fields of a subclass that was declared as `List`
+
+**Found by** reading, as what [the fix for libraries' lists](record-with-a-librarys-list-is-refused.md) had left open.
+
+**How it showed.** A basket with a private promo code, in a component of type `List`, was stored without the code.
+
+**Cause.** Every hidden field of an undeclared class was taken for a library's machinery.
+
+**Fix.** The default is turned round. Only the classes of listed libraries, such as Hibernate, Spring and Guava, have that excuse. A counter or flag with an accessor of its own name
+counts as data too. Telling the application's classes by their jar or package was weighed, and dropped: it would pass a shared domain library, or a page of results with its total.
+
+**Test.** `WholeOrRefusedTest.onlyALibrarysListOrMapIsStoredByItsElements`.
+
+**Cost.** The list of an unlisted library is refused if it has a field that does not look like storage. The message says to copy it.
+
+**What remains.** In a class that has its own storage, a private `int`, `boolean` or container with no accessor is taken for that storage. Reflection cannot tell an offset from a discount.

@@ -1,0 +1,26 @@
+# With an outdated `history`, TypeScript refused its own positions
+
+**Found by** the check that led to [the same fix in Java and Python](given-history-refuses-its-own-positions.md).
+
+**How it showed.** After a true vouch, an application that started with its stored `history` could not read and then append on a condition.
+
+**Cause.** A position is a primitive number, so it cannot carry its history as Java's and Python's do. No call but `subscribe` could name one.
+
+**Fix.** Every call with a position takes `history`. And the query object remembers: a `head` or `last` passes with the very object for which it was handed out.
+The first word on a number holds, so a stored checkpoint that was refused stays refused when the log reaches it.
+
+| Option, weighed by argument | Verdict |
+|---|---|
+| Any number that was handed out | A poller hands out every number. |
+| Compare queries by value | After a false vouch, another buyer's hold of that seat is likely to get the lost hold's position. |
+| Boxed numbers | `===` would silently change. |
+| **The query's identity, and the option** | Chosen. |
+
+**What remains.** No exact rule exists: a program that passes a stored 10 just after reading the head 10 with that same object makes the calls of a sound one. A program that writes its
+query out twice is still refused, and must name the history.
+
+**Elsewhere.** `kestrel read` and `kestrel consumer create` could not name the history of `--after` either, and take `--history`.
+
+**Tests.** The last two of `history.test.ts`, and `BarePositionTest.aLostPositionIsRefusedWithItsHistory`.
+
+**Cost.** Up to 10,000 numbers for each live query object, while `history` is outdated.
