@@ -10,20 +10,28 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.BeanFactory;
+import org.springframework.beans.factory.BeanFactoryAware;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.util.ClassUtils;
 
 /** Runs views while the application does. Inject it to wait for one, or to see to its parked events. */
-public final class KestrelViews implements SmartLifecycle {
+public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     private static final boolean HAS_SPRING_JDBC = ClassUtils.isPresent(
             "org.springframework.jdbc.datasource.ConnectionHolder", KestrelViews.class.getClassLoader());
+    private static final boolean HAS_JPA = Stream.of(
+                    "org.springframework.orm.jpa.JpaTransactionManager", "jakarta.persistence.EntityManager")
+            .allMatch(name -> ClassUtils.isPresent(name, KestrelViews.class.getClassLoader()));
 
     private final KestrelClient client;
     private final Supplier<List<View>> definitions;
     private final Supplier<DataSource> database;
     private volatile List<RunningView> running = List.of();
     private volatile boolean started;
+    private volatile @Nullable BeanFactory beans;
 
     /** For a bean of your own, which chooses the views that this process runs, or their database. */
     public KestrelViews(KestrelClient client, List<View> views, DataSource database) {
@@ -66,7 +74,7 @@ public final class KestrelViews implements SmartLifecycle {
             for (View view : definitions()) {
                 if (!seen.add(view.toString())) throw new IllegalStateException("two beans define " + view);
                 DataSource source = database.get();
-                begun.add((HAS_SPRING_JDBC ? SpringTransactions.joining(view, source) : view).start(client, source));
+                begun.add(joining(view, source).start(client, source));
             }
         } catch (RuntimeException e) {
             // Spring does not stop a bean whose start failed.
@@ -75,6 +83,17 @@ public final class KestrelViews implements SmartLifecycle {
         }
         running = List.copyOf(begun);
         started = true;
+    }
+
+    private View joining(View view, DataSource source) {
+        View joined = HAS_SPRING_JDBC ? SpringTransactions.joining(view, source) : view;
+        BeanFactory application = beans;
+        return HAS_JPA && application != null ? JpaTransactions.joining(joined, source, application) : joined;
+    }
+
+    @Override
+    public void setBeanFactory(BeanFactory factory) {
+        beans = factory;
     }
 
     @Override
