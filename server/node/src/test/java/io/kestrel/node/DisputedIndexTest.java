@@ -146,6 +146,7 @@ class DisputedIndexTest {
         indexer("n1").hold(true);
         await(() -> !(send("n1", buy(SEAT)) instanceof AppendResult.Committed)
                 && indexer("n1").index() == null);
+        await(() -> String.valueOf(nodes.status("n1").waitingFor()).contains("differed"));
 
         nodes.stop("n1");
         nodes.start("n1");

@@ -184,6 +184,16 @@ class FrontsTest {
     }
 
     @Test
+    void andTheStatusSaysThatIndexesDiffer() throws InterruptedException {
+        leader.node.state().indexer().hold(true);
+
+        assertThat(claimNothingStandsAgainst(buy("seat:0"), "n2", 7)).isInstanceOf(Refused.class);
+
+        assertThat(leader.store().status().waitingFor()).contains("differed");
+        assertThat(fronts("fenced")).isEqualTo(List.of("n1", "n2"));
+    }
+
+    @Test
     void soIsOneWhoseIndexLacksAKey() throws InterruptedException {
         commit(leader.send(buy("seat:1").withKey("order")));
         await(() -> leader.node.state().indexed().head() == 2);

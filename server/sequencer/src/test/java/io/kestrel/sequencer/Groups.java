@@ -1,5 +1,7 @@
 package io.kestrel.sequencer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.model.Append;
 import io.kestrel.model.Group;
@@ -35,6 +37,10 @@ public final class Groups {
 
     /** What the leader has after a front with this log has sent the group: its own findings, as of the front's head. */
     static Findings throughAFront(Group group, History log, RuleSet rules) {
-        return findingsOf(group).advance(log, rules);
+        Findings ofTheFront = findingsOf(group).advance(log, rules);
+        Findings ofTheLeader = findingsOf(group).advance(log, rules);
+        assertThat(ofTheLeader.canBeHandedOn()).isEqualTo(ofTheFront.canBeHandedOn());
+        if (ofTheFront.canBeHandedOn()) assertThat(ofTheLeader.countsToBytes()).isEqualTo(ofTheFront.countsToBytes());
+        return ofTheLeader;
     }
 }
