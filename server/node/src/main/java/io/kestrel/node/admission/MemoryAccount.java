@@ -57,7 +57,7 @@ public final class MemoryAccount {
         }
 
         /** The most that it could add, and still hold no more than the account has free. */
-        private long roomBytes() {
+        public long roomBytes() {
             return (totalBytes - sharedBytes.get() - heldBytes.get()) / 2;
         }
     }
