@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -145,6 +146,22 @@ public record SealDirectory(Path path) {
         // Inode numbers are used again. A file system that keeps no time of creation gives the last change instead.
         Object created = folder.creationTime().equals(folder.lastModifiedTime()) ? "" : folder.creationTime();
         return "%s %s %s %s".formatted(boot, folder.fileKey(), log.fileKey(), created);
+    }
+
+    /**
+     * Whether this folder had its log before the one with those {@link #whereabouts} was made, and so is no snapshot of that one.
+     * False where the file system does not tell.
+     */
+    static boolean isOlderThan(Path dataFolder, String whereabouts) {
+        try {
+            Instant theirs = Instant.parse(whereabouts.substring(whereabouts.lastIndexOf(' ') + 1));
+            return Files.readAttributes(dataFolder.resolve("log"), BasicFileAttributes.class)
+                    .creationTime()
+                    .toInstant()
+                    .isBefore(theirs);
+        } catch (IOException | DateTimeParseException _) {
+            return false;
+        }
     }
 
     /** A folder that was filled as it was made would pass for one with no time of creation, but only until its next change. */

@@ -20,6 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,9 +128,14 @@ public final class Sealer implements AutoCloseable {
     /** A disk from before a history that its node has entered gets that history's promises back, and can only follow it there. */
     private void heedOtherHistories(Identity identity, SpentSeals spent, Consumer<Vote> recall) {
         UUID own = identity.history();
-        var heededBefore = spent.lastAfter(own);
-        spent.spendAllBut(own, other -> !wasEmpty && !ancestors.contains(other));
-        var last = spent.lastAfter(own);
+        // What went on at another path may be a drill on a copy, or a restore, beside the folder that the node still
+        // runs on.
+        boolean isSealedHere = SealDirectory.read(directory.fileOf(own, identity.node())) instanceof Seal current
+                && namesThisFolder(current);
+        Predicate<Seal> speaksFromElsewhere = other -> !isSealedHere && mayBeASnapshotBefore(other);
+        var heededBefore = spent.lastAfter(own, speaksFromElsewhere);
+        spent.spendAllBut(own, (history, other) -> !ancestors.contains(history) && mayBeASnapshotBefore(other));
+        var last = spent.lastAfter(own, speaksFromElsewhere);
         if (last.isEmpty()) return;
         Seal seal = last.get().getValue();
         // As within a history, a disk that was emptied is told of a commit, but only once.
@@ -139,6 +145,17 @@ public final class Sealer implements AutoCloseable {
         var ballot =
                 new Vote(vote.term(), vote.candidate()).with(vote.departure().havingEntered(later));
         remember(seal.bind(ballot, identity.node()).havingWitnessed(seal.witness()), recall);
+    }
+
+    /** Whether this disk can be an earlier state of the one that has that seal. */
+    private boolean mayBeASnapshotBefore(Seal seal) {
+        boolean knowsOfMore =
+                seal.lastEntry().isAfter(lastEntry) || seal.votedTerm() > Math.max(vote.term(), lastEntry.term());
+        return !wasEmpty && knowsOfMore && !SealDirectory.isOlderThan(dataFolder, seal.whereabouts());
+    }
+
+    private boolean namesThisFolder(Seal seal) {
+        return seal.folder().equals(folderName) && seal.whereabouts().equals(whereabouts);
     }
 
     /**
@@ -305,8 +322,7 @@ public final class Sealer implements AutoCloseable {
 
     private @Nullable String doubtAbout(Seal seal) {
         if (marked && !seal.outweighsMark()) return "it has lost data";
-        boolean same = seal.folder().equals(folderName) && seal.whereabouts().equals(whereabouts);
-        return same ? null : "its folder is not the one that it last ran on";
+        return namesThisFolder(seal) ? null : "its folder is not the one that it last ran on";
     }
 
     private @Nullable String forgottenSince(Seal seal, boolean isCurrent, SegmentLog log) {

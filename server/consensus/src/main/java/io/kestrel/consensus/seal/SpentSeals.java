@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +46,14 @@ record SpentSeals(SealDirectory directory, String node, String folder) {
      *
      * @param mayFollow whether a history can have begun from this one. It is asked about the seals that do not say.
      */
-    void spendAllBut(UUID own, Predicate<UUID> mayFollow) {
+    void spendAllBut(UUID own, BiPredicate<UUID, Seal> mayFollow) {
         directory.byHistory(node, SealDirectory.SUFFIX).forEach((history, seal) -> {
             if (history.equals(own) || !seal.folder().equals(folder)) return;
             spend(
                     history,
-                    seal.ancestors() == null && mayFollow.test(history) ? seal.withAncestors(List.of(own)) : seal);
+                    seal.ancestors() == null && mayFollow.test(history, seal)
+                            ? seal.withAncestors(List.of(own))
+                            : seal);
         });
     }
 
@@ -58,10 +62,16 @@ record SpentSeals(SealDirectory directory, String node, String folder) {
         return SealDirectory.read(fileOf(history));
     }
 
-    /** The last history in which this node has gone on from that one. */
-    Optional<Map.Entry<UUID, Seal>> lastAfter(UUID history) {
-        return all().entrySet().stream()
-                .filter(spent -> follows(spent.getValue(), history))
+    /**
+     * The last history in which this node has gone on from that one.
+     *
+     * @param speaksFromElsewhere is asked about each seal of another path, which may still be in use there
+     */
+    Optional<Map.Entry<UUID, Seal>> lastAfter(UUID history, Predicate<Seal> speaksFromElsewhere) {
+        return Stream.of(all(), directory.byHistory(node, SealDirectory.SUFFIX))
+                .flatMap(seals -> seals.entrySet().stream())
+                .filter(each -> each.getValue().hasGoneOnFrom(history))
+                .filter(each -> each.getValue().folder().equals(folder) || speaksFromElsewhere.test(each.getValue()))
                 .max(Comparator.comparing(spent -> spent.getValue().lastEntry()));
     }
 
@@ -73,7 +83,6 @@ record SpentSeals(SealDirectory directory, String node, String folder) {
         });
     }
 
-    /** What went on in another folder may be a drill on a copy, or a restore, and says nothing of this one. */
     private boolean follows(Seal seal, UUID history) {
         return seal.folder().equals(folder) && seal.hasGoneOnFrom(history);
     }

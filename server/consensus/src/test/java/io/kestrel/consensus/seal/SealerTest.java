@@ -381,4 +381,103 @@ class SealerTest {
         log.append(List.of(new LogEntry(index, 1, LogEntry.Kind.NO_OP, new byte[1])));
         sealer.onLogEndsAt(new LogPoint(index, 1));
     }
+
+    /** A seal of the previous release does not say from which history its own came. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSealWithoutAncestorsProvesThisDiskOldOnlyIfItKnowsOfMore(boolean knowsOfMore) throws IOException {
+        sealer.close();
+        try (var other = new Sealer(SealDirectory.usual(), folder)) {
+            other.start(inHistory(UUID.randomUUID()), Vote.NONE, log, recalled::add);
+            other.onConfirmed();
+            if (knowsOfMore) other.onLogEndsAt(new LogPoint(2, 2));
+        }
+        EarlierSeals.rewrite(folder);
+
+        restart(Vote.NONE);
+
+        assertThat(sealer.forgotten() != null).isEqualTo(knowsOfMore);
+    }
+
+    @Test
+    void norIfItsFolderWasMadeAfterThisOne(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        Path aside = Files.move(folder, elsewhere.resolve("aside"));
+        makeAfter(aside.resolve("log"), folder);
+        try (var other = new Sealer(SealDirectory.usual(), folder)) {
+            other.start(inHistory(UUID.randomUUID()), Vote.NONE, log, recalled::add);
+            other.onConfirmed();
+            other.onLogEndsAt(new LogPoint(2, 2));
+        }
+        EarlierSeals.rewrite(folder);
+        Disk.deleteTree(folder);
+        Files.move(aside, folder);
+
+        restart(Vote.NONE);
+
+        assertClearedByItsAge();
+    }
+
+    @Test
+    void aSnapshotFromBeforeAVouchIsProvedOldAtAnotherPath(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        sellAfterAVouchIn(folder);
+        Path snapshot = elsewhere.resolve("snapshot");
+        Files.createDirectories(snapshot.resolve("log"));
+
+        try (var old = new Sealer(SealDirectory.usual(), snapshot)) {
+            old.start(identity, Vote.NONE, log, recalled::add);
+
+            assertThat(old.forgotten()).contains("from before history");
+            assertThat(recalled.getLast().floor()).isEqualTo(new LogPoint(2, 2));
+        }
+        assertThat(SealDirectory.usual().sealsOf(folder)).hasSize(1);
+    }
+
+    @Test
+    void butAVouchOnACopySaysNothingOfTheOriginal(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        SealDirectory.usual().removeSealsOf(folder);
+        Path copy = elsewhere.resolve("copy");
+        makeAfter(folder.resolve("log"), copy);
+        sellAfterAVouchIn(copy);
+
+        restart(Vote.NONE);
+        SealDirectory.usual().removeSealsOf(copy);
+
+        assertClearedByItsAge();
+    }
+
+    /** Where the file system keeps no time of creation, the seal must be heeded. */
+    private void assertClearedByItsAge() throws IOException {
+        assertThat(sealer.forgotten() != null)
+                .isEqualTo(SealDirectory.whereabouts(folder).endsWith(" "));
+    }
+
+    private void sellAfterAVouchIn(Path place) {
+        var next = new Lineage(UUID.randomUUID(), identity.history(), new LogPoint(1, 1), Set.of());
+        try (var later = new Sealer(SealDirectory.usual(), place)) {
+            later.onLineage(next);
+            later.start(inHistory(next.history()), Vote.NONE, log, recalled::add);
+            later.onConfirmed();
+            later.onLogEndsAt(new LogPoint(2, 2));
+            later.onCommitted(new LogPoint(2, 2), null);
+        }
+    }
+
+    /** The file system's clock may not have ticked since. */
+    private static void makeAfter(Path older, Path dataFolder) throws IOException {
+        do {
+            Disk.deleteTree(dataFolder);
+            Files.createDirectories(dataFolder.resolve("log"));
+        } while (madeAt(dataFolder).compareTo(madeAt(older)) <= 0);
+    }
+
+    private static FileTime madeAt(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
+    }
+
+    private static Identity inHistory(UUID history) {
+        return new Identity("test", "n1", Identity.Stage.FOUNDER, history, Map.of(), false);
+    }
 }

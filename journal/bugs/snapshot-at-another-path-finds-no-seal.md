@@ -1,0 +1,27 @@
+# A snapshot from before a vouch found no seal at another path
+
+## How it showed
+
+It was what [the fix of LOSS2](LOSS2-a-start-erases-the-seal.md) had left. Such a disk counted as merely rebooted, so
+three of them would sell a seat again.
+
+## Cause
+
+Across histories a seal spoke only for its own path, so that a vouch or a restore on a copy would not condemn the
+original.
+
+## Fix
+
+The two can be told apart. An original still has its own seal, or was made before its copy. A snapshot has no seal, and
+is never older than the folder that it was taken from. A seal of a later history speaks for any path that fails both
+tests. Such a seal is only read, since its process may still run.
+
+## Test
+
+`SealerTest.aSnapshotFromBeforeAVouchIsProvedOldAtAnotherPath` and `butAVouchOnACopySaysNothingOfTheOriginal`.
+
+## What is left
+
+A node that has moved to a copy of its folder, was vouched for there, and is then started on the original is not caught.
+Those are the very steps of a drill. On a file system with no time of creation, an original that has lost its seal is
+held up by a drill's, until that seal is removed.
