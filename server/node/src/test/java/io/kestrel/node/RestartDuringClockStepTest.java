@@ -3,8 +3,10 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.io.CheckedFile;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +84,26 @@ class RestartDuringClockStepTest {
                 .join());
 
         await(() -> holdsBack("n4"));
+    }
+
+    /** Or a crash just after the answer would bring the step back. */
+    @Test
+    void aConfirmationIsOnAMajorityOfDisksBeforeItIsAnswered() {
+        await(() -> notesAStep("n1") && notesAStep("n2"));
+        nodes.stop("n3");
+
+        await(() -> nodes.node("n1")
+                .administration()
+                .confirmClock()
+                .handle((_, failure) -> failure == null)
+                .join());
+
+        assertThat(List.of("n1", "n2")).noneMatch(this::notesAStep);
+    }
+
+    private boolean notesAStep(String id) {
+        byte[] note = new CheckedFile(nodes.disk(id).resolve("clock"), 1).read().orElseThrow();
+        return ByteBuffer.wrap(note).getLong(note.length - Long.BYTES) > 0;
     }
 
     private void restartN1WhileN2IsPaused() throws IOException {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries a {@link SteadyClock} from one process to the next, which would otherwise believe any step. For one thread at a time. */
+/** Carries a {@link SteadyClock} from one process to the next, which would otherwise believe any step.  Thread-safe. */
 final class ClockFile {
     private static final Logger LOG = LoggerFactory.getLogger(ClockFile.class);
     private static final int FILE_VERSION = 1;
@@ -60,8 +60,12 @@ final class ClockFile {
         this.machine = machine;
     }
 
-    /** Holds back a step that the last process held back, or that has come since it ended. */
-    void restore() {
+    /**
+     * Holds back a step that the last process held back, or that has come since it ended.
+     *
+     * @return whether the machine has rebooted since, so that nothing here has measured the outage
+     */
+    synchronized boolean restore() {
         try {
             saved = file.readIfShaped(bytes -> Note.parse(bytes) != null)
                     .map(Note::parse)
@@ -70,30 +74,33 @@ final class ClockFile {
             LOG.warn("{} is damaged, so only the other voters can tell this one of a step of the clocks.", file);
             file.discardDamaged();
         }
-        if (!(saved instanceof Note note)) return;
+        if (!(saved instanceof Note note)) return false;
         MachineBoot now = machine.get();
         if (now.continues(note.boot)) {
             clock.holdBackTo(note.millisAt(now));
-            return;
+            return false;
         }
-        // Nothing has measured the outage. Unless that would take time back, the clock may be as wrong as it was.
+        // Unless that would take time back, the clock may be as wrong as it was.
         long withoutTheStep = clock.read().millis() - note.reading.heldBackMillis();
         if (withoutTheStep >= note.reading.millis()) clock.holdBackTo(withoutTheStep);
+        return true;
     }
 
-    /** Blocks. It writes if there is news, or the file has been damaged. A full disk puts it off until the next call. */
-    void save() {
+    /** Blocks. It writes if there is news, or the file has been damaged. False if a full disk puts that off until the next call. */
+    synchronized boolean save() {
         var now = new Note(machine.get(), clock.read());
         try {
             if (saved instanceof Note last && stillHolds(last, now)) {
                 file.mend().ifPresent(LOG::warn);
-                return;
+                return true;
             }
             file.write(now.toBytes());
             saved = now;
+            return true;
         } catch (UncheckedIOException failure) {
             if (Disk.hasFailed(failure)) throw failure;
             LOG.debug("Cannot write {} yet", file, failure);
+            return false;
         }
     }
 

@@ -10,6 +10,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,6 +36,9 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Also the most by which a reading can be late. */
     private static final Duration ASK_LIMIT = Duration.ofMillis(500);
+
+    /** It includes a write to the disk. */
+    private static final Duration ACCEPT_LIMIT = Duration.ofSeconds(2);
 
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
     private static final Duration BETWEEN_FIRST_ROUNDS = Duration.ofMillis(50);
@@ -52,9 +57,14 @@ public final class ClusterClock implements AutoCloseable {
     /** Apart, so that a hung disk does not stop the readings. */
     private final Loop saving;
 
+    private final Consumer<Throwable> onFatal;
+
+    /** From a reboot until it has asked a majority. Its clock may have stepped unseen, so it yields to any voter's that has run on. */
+    private volatile boolean isUnmeasured;
+
     private volatile boolean compared;
     private boolean hasLoggedStep;
-    private boolean wasConfirmed;
+    private volatile boolean wasConfirmed;
     private final Set<String> othersHoldingBack = ConcurrentHashMap.newKeySet();
 
     /** The voters that may yet tell of a step from before this process began. Any one of them may be the only one that saw it. */
@@ -72,6 +82,7 @@ public final class ClusterClock implements AutoCloseable {
         this.applied = applied;
         this.consensus = consensus;
         this.network = network;
+        this.onFatal = onFatal;
         readings = new ClockReadings(() -> applied.head().timestampMillis());
         loop = new Loop("clock", this::round, onFatal);
         saving = new Loop("clock-file", this::save, onFatal);
@@ -79,18 +90,33 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Only for a voter. */
     public void start() {
-        file.restore();
+        isUnmeasured = file.restore();
         file.save();
-        network.serve(PeerServices.CLOCK, request -> {
-            if (Arrays.equals(request, ACCEPT_AND_READ)) acceptStep();
-            SteadyClock.Reading now = own.read();
-            return CompletableFuture.completedFuture(new Encoder()
-                    .number(now.millis())
-                    .number(now.heldBackMillis())
-                    .toBytes());
-        });
+        network.serve(
+                PeerServices.CLOCK,
+                request -> Arrays.equals(request, ACCEPT_AND_READ)
+                        ? acceptStep().thenApply(_ -> answer())
+                        : CompletableFuture.completedFuture(answer()));
         loop.start();
         saving.start();
+    }
+
+    private byte[] answer() {
+        // First, since the clock is held back before this ends.
+        boolean unmeasured = isUnmeasured;
+        SteadyClock.Reading now = own.read();
+        return new Encoder()
+                .number(now.millis())
+                .number(now.heldBackMillis())
+                .flag(unmeasured)
+                .flag(isReliable())
+                .toBytes();
+    }
+
+    /** Whether this clock has run on since the other voters' last agreed with it. */
+    private boolean isReliable() {
+        long ownMillis = own.read().millis();
+        return wasConfirmed && !isUnmeasured && corrected(ownMillis) == ownMillis;
     }
 
     private long save() {
@@ -136,14 +162,25 @@ public final class ClusterClock implements AutoCloseable {
     private CompletableFuture<?> tellToAccept(Member voter) {
         if (!voter.id().equals(network.self().id()))
             return network.call(
-                    voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, ACCEPT_AND_READ, ASK_LIMIT);
-        acceptStep();
-        return CompletableFuture.completedFuture(null);
+                    voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, ACCEPT_AND_READ, ACCEPT_LIMIT);
+        return acceptStep().orTimeout(ACCEPT_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private void acceptStep() {
+    /** Completes once the next process would not hold the step back again. */
+    private CompletableFuture<Void> acceptStep() {
         unheard.clear();
         own.accept();
+        return CompletableFuture.runAsync(
+                this::saveAcceptance, Thread.ofPlatform().name("clock-accepted").daemon()::start);
+    }
+
+    private void saveAcceptance() {
+        try {
+            if (!file.save()) throw new UnavailableException("this voter's disk is full", BETWEEN_ROUNDS);
+        } catch (UncheckedIOException failure) {
+            onFatal.accept(failure);
+            throw failure;
+        }
     }
 
     public Optional<String> warning() {
@@ -187,6 +224,7 @@ public final class ClusterClock implements AutoCloseable {
         CompletableFuture.allOf(
                         others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
+        if (lastChance) isUnmeasured = false;
         if (lastChance || others.isEmpty()) compared = true;
         if (compared) reviewStep();
         return (compared ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();
@@ -203,11 +241,15 @@ public final class ClusterClock implements AutoCloseable {
                     var in = new Decoder(reply);
                     long millis = in.number();
                     boolean holdsBack = in.hasMore() && in.number() > 0;
-                    if (unheard.remove(voter.id()) && holdsBack) own.holdBackTo(millis);
+                    boolean unmeasured = in.hasMore() && in.flag();
+                    boolean reliable = in.hasMore() && in.flag();
+                    if (unheard.remove(voter.id()) && (holdsBack || (isUnmeasured && reliable))) own.holdBackTo(millis);
+                    if (unmeasured && isReliable() && millis - own.read().millis() > SteadyClock.LARGE_STEP_MILLIS)
+                        return;
                     if (holdsBack) othersHoldingBack.add(voter.id());
                     else othersHoldingBack.remove(voter.id());
                     readings.add(voter.id(), millis, nowNanos);
-                    if (2 * readings.count() >= others) compared = true;
+                    if (isUnmeasured ? readings.count() == others : 2 * readings.count() >= others) compared = true;
                 })
                 .exceptionally(_ -> null);
     }
