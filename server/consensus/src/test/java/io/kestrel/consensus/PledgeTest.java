@@ -109,13 +109,7 @@ class PledgeTest {
     void aBaseThatDiesAloneInItsHistoryJoinsTheOneThatASecondVouchBegan() {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             TestNode base = pledgeTo(cluster, false);
-            List<TestNode> rest = cluster.others(base);
-            rest.forEach(TestNode::kill);
-            base.changeHistory();
-            base.kill();
-            rest.forEach(TestNode::start);
-            cluster.vouchFor(rest);
-            cluster.commitAmong(rest, "after");
+            goOnWithout(base, cluster);
 
             base.start();
             Consensus.checkFolder(cluster.options(base.directory), base.network());
@@ -125,6 +119,39 @@ class PledgeTest {
             cluster.assertAllHold("before", "after");
             assertThat(base.directory.resolve("log/damaged")).isNotEmptyDirectory();
         }
+    }
+
+    @Test
+    void orOnAVouchIfThatHistoryNeedsItForAMajority() {
+        try (var cluster = TestCluster.sealed(directory, 3)) {
+            TestNode base = pledgeTo(cluster, false);
+            List<TestNode> rest = goOnWithout(base, cluster);
+            TestNode rebooted = rest.getFirst();
+            cluster.await("it to be stored", () -> rebooted.stored().contains("after"));
+            rest.forEach(TestNode::kill);
+            rebooted.loseSeal();
+            rebooted.start();
+            base.start();
+
+            cluster.await("it to say so", () -> base.waitingFor().contains("its history came to nothing"));
+            cluster.vouchFor(List.of(base));
+            cluster.vouchFor(List.of(base, rebooted));
+
+            cluster.commit("again");
+            cluster.assertAllHold("before", "after", "again");
+        }
+    }
+
+    /** The base dies alone in its history. Returns the others, which have committed in a sibling. */
+    private static List<TestNode> goOnWithout(TestNode base, TestCluster cluster) {
+        List<TestNode> rest = cluster.others(base);
+        rest.forEach(TestNode::kill);
+        base.changeHistory();
+        base.kill();
+        rest.forEach(TestNode::start);
+        cluster.vouchFor(rest);
+        cluster.commitAmong(rest, "after");
+        return rest;
     }
 
     @Test

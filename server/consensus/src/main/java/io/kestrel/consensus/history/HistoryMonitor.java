@@ -227,7 +227,9 @@ public final class HistoryMonitor {
         HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen)) : whole;
         long cutAfter = cuts && seen != null ? view.own().lastEntry().index() : HistoryChange.NO_CUT;
         awaitsComparison = !view.toCompareWith().isEmpty();
-        shutOut = view.shutOutBy().map(next -> wayInto(next, whole)).orElse(null);
+        shutOut = whole.joinsASiblingOnAWord()
+                ? wayIntoASibling()
+                : view.shutOutBy().map(next -> wayInto(next, whole)).orElse(null);
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
@@ -235,6 +237,13 @@ public final class HistoryMonitor {
         if (led) return Optional.empty();
         return view.change(vouching.pledgedTo())
                 .map(next -> new HistoryChange(next.lineage(), next.trusted(), false, cutAfter));
+    }
+
+    private String wayIntoASibling() {
+        return ("its history came to nothing, and another voter's has no leader. Start every other voter. If the missing ones are gone for "
+                        + "good, run `kestrel member vouch --connect %s`. This node then joins that history, and keeps a copy of what it gives up. "
+                        + "Then vouch again, with --all.")
+                .formatted(network.self().grpcAddress());
     }
 
     private static String wayInto(Lineage next, HistoryView view) {

@@ -40,6 +40,11 @@ public record HistoryStatus(
         return incarnation.standing() == Standing.CONFIRMED;
     }
 
+    /** Its log shows that a majority has entered its history, though this process may not have seen it commit. */
+    boolean hasHadALeader() {
+        return lineage != null && lastEntry.isAfter(lineage.base());
+    }
+
     boolean lacksBase() {
         return lineage != null && !lineage.allowsToLead(lastEntry);
     }

@@ -49,6 +49,7 @@ record HistoryView(
     /**
      * A voter whose history has come to nothing, while a sibling has committed, is judged as a voter of the history that both began
      * from. It must have no entry, floor or commit of its own history, so that it gives up no more than such a voter would.
+     * On an operator's word it is enough that the sibling ranks higher, since neither may have a majority without this voter.
      */
     HistoryView besideASibling() {
         if (!(own.lineage() instanceof Lineage lineage)
@@ -60,13 +61,30 @@ record HistoryView(
                                 node -> isOrFollows(node, own.history()) && (node.hasLeader() || node.hasCommitted())))
             return this;
         return answers.stream()
-                .filter(peer -> voters.contains(peer.id()) && peer.hasCommitted())
+                .filter(peer ->
+                        voters.contains(peer.id()) && (peer.hasCommitted() || (hasWord && outranks(peer, lineage))))
                 .flatMap(peer -> Stream.ofNullable(peer.lineage()))
                 .flatMap(theirs -> Stream.ofNullable(lineage.lastSharedWith(theirs)))
                 .findFirst()
                 .map(shared -> new HistoryView(
                         ownIn(shared), head, voters, only(answers, lineage), List.of(), keptBy, hasWord, null))
                 .orElse(this);
+    }
+
+    /** Never so both ways, or two voters could change places. */
+    private static boolean outranks(HistoryStatus peer, Lineage own) {
+        if (peer.hasHadALeader()) return true;
+        return peer.lineage() instanceof Lineage theirs
+                && !peer.lacksBase()
+                && Comparator.comparing(Lineage::base)
+                                .thenComparing(Lineage::history)
+                                .compare(theirs, own)
+                        > 0;
+    }
+
+    /** Whether only an operator's word is missing for this voter to be judged {@linkplain #besideASibling so}. */
+    boolean joinsASiblingOnAWord() {
+        return !hasWord && !withWord(true).besideASibling().own.history().equals(own.history());
     }
 
     private static List<HistoryStatus> only(List<HistoryStatus> nodes, Lineage siblingsOf) {
@@ -142,7 +160,9 @@ record HistoryView(
         Predicate<HistoryStatus> counts =
                 peer -> !(peer.forkFrom(own.history()) instanceof Fork fork) || fork.cause() == Cause.VOUCH;
         List<HistoryStatus> counted = answers.stream().filter(counts).toList();
-        boolean hasGoneOn = counted.stream().anyMatch(peer -> peer.descendsFrom(own.history()) && peer.hasCommitted());
+        boolean hasGoneOn = counted.stream()
+                .anyMatch(peer ->
+                        peer.descendsFrom(own.history()) && (peer.hasCommitted() || (hasWord && peer.hasHadALeader())));
         return new HistoryView(shorter, hasGoneOn ? seen.committed() : seen.head(), voters, counted, List.of())
                 .havingEntered(entered);
     }
