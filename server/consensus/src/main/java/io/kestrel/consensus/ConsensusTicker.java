@@ -203,7 +203,7 @@ final class ConsensusTicker implements RaftHost {
                     Objects.requireNonNull(listener),
                     this,
                     context.pool());
-            context.self().watchDamage(started::hinderedByDamageNanos);
+            context.self().watch(started);
             driver.start(started, listener);
             Membership changes = new Membership(context, started, driver);
             changes.serve();

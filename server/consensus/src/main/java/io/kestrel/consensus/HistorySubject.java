@@ -83,8 +83,9 @@ final class HistorySubject implements HistoryMonitor.Subject {
     public @Nullable VouchStatus vouchStatus(@Nullable Word word) {
         // First, so that all the rest includes what the seal has shown.
         boolean hasReadItsSeal = ticker.raft() != null;
-        if (context.self().health() == Health.STALLED || !(historyStatus(false) instanceof HistoryStatus own))
-            return null;
+        if (context.self().health() == Health.STALLED
+                || log.awaitsRoom()
+                || !(historyStatus(false) instanceof HistoryStatus own)) return null;
         return new VouchStatus(
                 own,
                 ticker.leadingTerm() != 0,

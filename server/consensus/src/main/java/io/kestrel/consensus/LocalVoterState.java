@@ -2,12 +2,14 @@ package io.kestrel.consensus;
 
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.folder.Witness;
+import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.raft.RaftReply;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.log.SegmentLog;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class LocalVoterState {
     private final long stallLimitNanos;
     private final Rejoin<RaftReply> rejoin;
     private volatile LongSupplier hinderedByDamageNanos = () -> 0;
+    private volatile BooleanSupplier lacksRoomForAVote = () -> false;
     private volatile @Nullable Witness lostCommit;
     private volatile boolean stopped;
 
@@ -53,23 +56,28 @@ final class LocalVoterState {
         return lostCommit;
     }
 
-    void watchDamage(LongSupplier hinderedNanos) {
-        hinderedByDamageNanos = hinderedNanos;
+    void watch(Raft raft) {
+        hinderedByDamageNanos = raft::hinderedByDamageNanos;
+        lacksRoomForAVote = raft::lacksRoomForAVote;
     }
 
     Health health() {
-        if (log.pendingWriteNanos() > stallLimitNanos) return Health.STALLED;
-        return log.hasRoom() && !isHinderedByDamage() ? Health.FIT : Health.IMPAIRED;
+        if (log.pendingWriteNanos() > stallLimitNanos || lacksRoomForAVote.getAsBoolean()) return Health.STALLED;
+        return hasRoom() && !isHinderedByDamage() ? Health.FIT : Health.IMPAIRED;
     }
 
     /** For an operator. Null while the disk is fit. */
     @Nullable
     String diskTrouble() {
-        if (!log.hasRoom()) return "this node's disk is full. Free some space; the node then recovers by itself.";
+        if (!hasRoom()) return "this node's disk is full. Free some space; the node then recovers by itself.";
         if (health() == Health.STALLED) return "a write to this node's disk has not returned. Check the device.";
         return isHinderedByDamage()
                 ? "part of this node's log is damaged, and no peer has yet supplied a good copy."
                 : null;
+    }
+
+    private boolean hasRoom() {
+        return log.hasRoom() && !log.awaitsRoom();
     }
 
     private boolean isHinderedByDamage() {

@@ -41,7 +41,7 @@ record RaftAdapter(Raft raft, StepRunner steps, Executor pool, Consumer<Throwabl
 
     @Override
     public LogPoint lastEntry() {
-        return raft.lastEntry();
+        return raft.votesBy();
     }
 
     @Override

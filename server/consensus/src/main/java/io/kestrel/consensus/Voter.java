@@ -74,6 +74,7 @@ final class Voter implements Consensus {
         Adoption.requireNotOutgrown(folder, options);
         var format = new AgreedFormat(options.directory(), network);
         folder.recover(log);
+        format.learnFrom(log, folder.bootCheckpoint().index());
         Identity identity = folder.identity();
         boolean whole = identity != null && folder.history() != null && !identity.lostData();
         Quorum quorum = options.rollbackTolerance().isPresent()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.folder.AdoptionRequest;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
@@ -99,6 +100,39 @@ class LogOwnerTest {
             only.start();
             cluster.assertNobodyIsConfirmed(List.of(only));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aDamagedFileNeedsNoOperatorEvenAfterAPowerCut(int voters) {
+        try (var cluster = TestCluster.founded(directory, voters)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode damaged = cluster.nodes.getFirst();
+            long sale = damaged.consensus().durableIndex();
+            cluster.await(
+                    "a checkpoint",
+                    () -> DataFolder.inspect(damaged.directory, "test", damaged.id)
+                                    .lastCheckpoint()
+                                    .index()
+                            >= sale);
+            cluster.nodes.forEach(TestNode::kill);
+            TestCluster.flipByte(damaged.directory.resolve("log/owner"), 20);
+
+            cluster.nodes.forEach(TestNode::start);
+
+            cluster.commit("b");
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void butDamageDoesNotMakeAForeignLogItsOwn() throws IOException {
+        TestNode own = stoppedAfterASale("own");
+        mountOwnerlessLogThatFits(own);
+        Files.writeString(own.directory.resolve("log/owner"), "not what was written");
+
+        assertThatThrownBy(own::start).hasMessageContaining("names no owner");
     }
 
     @Test

@@ -11,6 +11,8 @@ final class SickDisk implements DiskHealth {
         WELL,
         STALLED,
         FULL,
+        /** Only the log's records find no room. A small file can be overwritten, as on most file systems. */
+        NO_ROOM_FOR_ENTRIES,
         SYNC_FAILS
     }
 
@@ -40,7 +42,8 @@ final class SickDisk implements DiskHealth {
 
     @Override
     public void beforeWritingBytes(boolean growsTheFile) throws IOException {
-        if (state == State.FULL) throw new IOException("No space left on device");
+        if (state == State.FULL || (state == State.NO_ROOM_FOR_ENTRIES && isCalledBy("ActiveSegmentFile")))
+            throw new IOException("No space left on device");
     }
 
     @Override

@@ -138,6 +138,27 @@ class SickDiskTest {
         }
     }
 
+    @Test
+    void aFollowerWhoseLogHasFilledItsDiskVotesAfterTheLeadersReboot() throws IOException {
+        try (var cluster = threeVoters(false)) {
+            TestNode leader = cluster.leader();
+            TestNode full = cluster.others(leader).getFirst();
+            diskOf(full).state = State.NO_ROOM_FOR_ENTRIES;
+            try {
+                cluster.commitAmong(cluster.others(full), "a");
+                cluster.await("it to say so", () -> full.waitingFor().contains("disk is full"));
+
+                leader.kill();
+                leader.start();
+
+                cluster.commitAmong(cluster.others(full), "b");
+            } finally {
+                diskOf(full).state = State.WELL;
+            }
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
     /** Returns the sick one. */
     private TestNode sickenOneFollowerAndRestartTheOther(TestCluster cluster, State sickness) {
         List<TestNode> followers = cluster.others(cluster.leader());

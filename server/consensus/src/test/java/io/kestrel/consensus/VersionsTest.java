@@ -3,13 +3,18 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.NewerFormatException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** This release beside an imagined next one. */
 class VersionsTest {
@@ -57,6 +62,44 @@ class VersionsTest {
 
             assertThat(formats(cluster.running())).containsOnly(NEW);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesTheLossOfItsFile(boolean isDeleted) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode node = stopAllAfterACheckpoint(cluster);
+            if (isDeleted) TestCluster.delete(node.directory.resolve("format"));
+            else TestCluster.flipByte(node.directory.resolve("format"), 11);
+
+            assertThat(node.start().consensus().writableFormat()).isEqualTo(OLD);
+        }
+    }
+
+    /** The previous release keeps no copy of that file. */
+    @Test
+    void withoutACopyTheLogShowsThatItsEntriesAreChained() throws IOException {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            TestNode node = stopAllAfterACheckpoint(cluster);
+            Files.deleteIfExists(node.directory.resolve("format-copy"));
+            TestCluster.flipByte(node.directory.resolve("format"), 11);
+
+            assertThat(node.start().consensus().writableFormat()).isGreaterThanOrEqualTo(EntryFormat.CHAINED_ENTRIES);
+        }
+    }
+
+    private static TestNode stopAllAfterACheckpoint(TestCluster cluster) {
+        cluster.commit("a");
+        cluster.assertAllHold("a");
+        TestNode node = cluster.nodes.getFirst();
+        cluster.await(
+                "a checkpoint",
+                () -> DataFolder.inspect(node.directory, "test", node.id)
+                                .lastCheckpoint()
+                                .index()
+                        == node.log().lastIndex());
+        cluster.nodes.forEach(TestNode::kill);
+        return node;
     }
 
     @Test

@@ -383,9 +383,14 @@ public final class SegmentLog implements AutoCloseable {
         return reserve.hasRoom();
     }
 
-    /** How long the write in progress has taken so far; 0 if there is none. */
+    /** How long the write in progress has taken since it began, or last found the disk full; 0 if there is none. */
     public long pendingWriteNanos() {
         return writer.pendingNanos();
+    }
+
+    /** Whether the write in progress has found the disk full. */
+    public boolean awaitsRoom() {
+        return writer.awaitsRoom();
     }
 
     public PendingReads pendingReads() {

@@ -12,6 +12,8 @@ import io.kestrel.log.repair.RecoveryResult;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +52,25 @@ class SegmentLogTest {
                 expected.assertHeldBy(log);
                 assertThat(log.repair().rebuiltOffsetIndexes()).isZero();
             }
+        }
+    }
+
+    @Test
+    void anActiveSegmentThatIsDeletedIsPutBackBeforeTheNextAppendReturns() throws IOException {
+        var options = OPTIONS.withSegmentBytes(1 << 20);
+        try (var log = SegmentLog.open(directory, options)) {
+            log.append(expected.grow(3));
+            try (var segments = Files.newDirectoryStream(directory, "*.log")) {
+                for (Path segment : segments) Files.delete(segment);
+            }
+            log.append(expected.grow(2));
+            log.append(expected.grow(1));
+        }
+        try (var log = SegmentLog.open(directory, options)) {
+            assertThat(log.lastIndex()).isEqualTo(6);
+            assertThat(log.recovery().mayHaveLostAcknowledgedData()).isFalse();
+            for (long index = 1; index <= 6; index++)
+                assertThat(log.provenEntry(index).index()).isEqualTo(index);
         }
     }
 

@@ -4,6 +4,7 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.archive.store.ArchiveLocation;
+import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.SegmentLog;
@@ -13,6 +14,7 @@ import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.config.ArchiveOptions;
+import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,19 +68,7 @@ class DamageAtStartTest {
             voters.replaceVoter("n2");
             voters.replaceVoter("n3");
             Path folder = voters.folder("n1");
-            voters.sell(1);
-            await(() -> DataFolder.inspect(folder, "test", "n1")
-                    .lastCheckpoint()
-                    .voters()
-                    .all()
-                    .equals(List.of("n1", "n4", "n5")));
-            Checkpoint early = DataFolder.inspect(folder, "test", "n1").lastCheckpoint();
-            voters.sell(1);
-            await(() -> voters.node("n1").state().log().head().position() == 2);
-            voters.stop("n1");
-            DataFolder files = DataFolder.inspect(folder, "test", "n1");
-            files.saveCheckpoint(early);
-            files.saveCheckpoint(early);
+            Checkpoint early = stopBeyondACheckpoint(voters, "n1", List.of("n1", "n4", "n5"));
             damageHeader(new Segment(1, 1).file(folder.resolve("log")), early.index());
 
             voters.start("n1");
@@ -86,6 +76,66 @@ class DamageAtStartTest {
                     voters.status("n1").ready() && voters.status("n1").head().value() == 2);
             assertThat(voters.fatal).isEmpty();
         }
+    }
+
+    @Test
+    void onAnAddedVoterWhoseCommandLineNamesNoOther(@TempDir Path root) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            voters.replaceVoter("n3");
+            Path folder = voters.folder("n4");
+            Checkpoint early = stopBeyondACheckpoint(voters, "n4", List.of("n1", "n2", "n4"));
+            damageHeader(new Segment(1, 1).file(folder.resolve("log")), early.index());
+
+            voters.start(
+                    "n4",
+                    folder,
+                    config -> NodeConfig.of(
+                                    config.peer(), ConsensusOptions.of(folder, Map.of("n4", voters.address("n4"))))
+                            .withSize(config.size())
+                            .withOnFatal(config.onFatal()));
+
+            await(() ->
+                    voters.status("n4").ready() && voters.status("n4").head().value() == 2);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    @Test
+    void onALaggardWhoseLogNamesOnlyRetiredVoters(@TempDir Path root) throws IOException {
+        try (var voters = new InProcessVoters(root, 3)) {
+            Checkpoint early = stopBeyondACheckpoint(voters, "n1", List.of("n1", "n2", "n3"));
+            damageHeader(new Segment(1, 1).file(voters.folder("n1").resolve("log")), early.index());
+            voters.replaceVoter("n2");
+            voters.replaceVoter("n3");
+
+            var started = CompletableFuture.runAsync(
+                    () -> voters.start("n1"), Thread.ofPlatform().daemon()::start);
+
+            await(started::isDone);
+            started.join();
+            await(() ->
+                    voters.status("n1").ready() && voters.status("n1").head().value() == 2);
+            assertThat(voters.fatal).isEmpty();
+        }
+    }
+
+    /** Sells two seats, and leaves that node stopped with a checkpoint from before the second. */
+    private static Checkpoint stopBeyondACheckpoint(InProcessVoters voters, String id, List<String> members) {
+        Path folder = voters.folder(id);
+        voters.sell(1);
+        await(() -> DataFolder.inspect(folder, "test", id)
+                .lastCheckpoint()
+                .voters()
+                .all()
+                .equals(members));
+        Checkpoint early = DataFolder.inspect(folder, "test", id).lastCheckpoint();
+        voters.sell(1);
+        await(() -> voters.node(id).state().log().head().position() == 2);
+        voters.stop(id);
+        DataFolder files = DataFolder.inspect(folder, "test", id);
+        files.saveCheckpoint(early);
+        files.saveCheckpoint(early);
+        return early;
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.DamageTrial.Case;
+import io.kestrel.node.DamagedCluster.Role;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Each kind of file in a data folder, damaged in each way, on one whole node of a running cluster. {@link DamageTrial} says what
@@ -43,6 +44,9 @@ class DamageMatrixTest {
     // against 112 seconds on two. Turn it on after a change to a file's format or recovery. See
     // journal/bugs/damage-to-each-kind-of-file.md.
     private static final String CHOICE = System.getProperty("damage", "");
+
+    /** {@code -Droles=true} tries every typical way on an added voter and on a laggard too, which more than doubles the time. */
+    private static final boolean EVERY_ROLE = Boolean.getBoolean("roles");
 
     /** A trial spends most of its time waiting for timers. */
     private static final int CLUSTERS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 12);
@@ -80,8 +84,8 @@ class DamageMatrixTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {DamagedCluster.VOTER, DamagedCluster.REPLICA})
-    void theNodeStartsAndHeals(String victim) throws Exception {
+    @EnumSource
+    void theNodeStartsAndHeals(Role victim) throws Exception {
         Queue<Case> cases = new ConcurrentLinkedQueue<>(casesFor(victim, kindsOn(victim)));
         console.printf("%d trials on %s%n", cases.size(), victim);
         try (ExecutorService threads = Executors.newFixedThreadPool(CLUSTERS)) {
@@ -100,10 +104,10 @@ class DamageMatrixTest {
     }
 
     /** Those that a real folder holds, and those that it holds only at times. */
-    private Set<FileKind> kindsOn(String victim) throws Exception {
+    private Set<FileKind> kindsOn(Role victim) throws Exception {
         try (var cluster = newCluster(victim)) {
             cluster.found();
-            boolean votes = victim.equals(DamagedCluster.VOTER);
+            boolean votes = victim != Role.REPLICA;
             var late = EnumSet.of(
                     FileKind.COMPRESSED_SEGMENT,
                     FileKind.INDEX_TABLE,
@@ -128,8 +132,9 @@ class DamageMatrixTest {
         }
     }
 
-    private static List<Case> casesFor(String victim, Set<FileKind> kinds) {
-        boolean votes = victim.equals(DamagedCluster.VOTER);
+    private static List<Case> casesFor(Role role, Set<FileKind> kinds) {
+        String victim = DamagedCluster.victimIn(role);
+        boolean votes = role != Role.REPLICA;
         List<Case> cases = new ArrayList<>();
         for (boolean tail : List.of(true, false)) {
             // A seal proves where the log ended, so an uncommitted tail is hardest without one.
@@ -145,8 +150,23 @@ class DamageMatrixTest {
         return cases.stream()
                 .filter(trial -> CHOICE.isEmpty()
                         ? isTypical(trial)
+                                && (EVERY_ROLE
+                                        || role == Role.FOUNDER
+                                        || role == Role.REPLICA
+                                        || dependsOnTheRole(trial))
                         : choice.matcher(trial.toString()).find())
                 .toList();
+    }
+
+    /** These hide who the other voters are, or keep the node from starting until it has found one. */
+    private static boolean dependsOnTheRole(Case trial) {
+        if (!trial.tail()) return false;
+        if (trial.kind() == FileKind.LAST_SEGMENT)
+            return trial.damage() instanceof Damage.FlippedBit flip
+                    && flip.field().equals("link");
+        return trial.damage() instanceof Damage.Deleted
+                && Set.of(FileKind.IDENTITY, FileKind.CHECKPOINT, FileKind.OWNER)
+                        .contains(trial.kind());
     }
 
     private static boolean isTypical(Case trial) {
@@ -155,7 +175,7 @@ class DamageMatrixTest {
     }
 
     /** On one cluster, which is given up after a failure. */
-    private void runSome(String victim, Queue<Case> cases) throws Exception {
+    private void runSome(Role victim, Queue<Case> cases) throws Exception {
         Collection<String> warnings = new ConcurrentLinkedQueue<>();
         var cluster = newCluster(victim);
         warningsByFolder.put(cluster.folder().toString(), warnings);
@@ -183,7 +203,7 @@ class DamageMatrixTest {
         }
     }
 
-    private DamagedCluster newCluster(String victim) throws Exception {
+    private DamagedCluster newCluster(Role victim) throws Exception {
         return new DamagedCluster(root.resolve("cluster" + clusters.incrementAndGet()), victim);
     }
 

@@ -78,8 +78,7 @@ final class DamageTrial {
         byte[] damaged = bytesOf(file);
         boolean changed = !Arrays.equals(before, damaged) || cluster.disk.isSpoilt(file);
         warnings.clear();
-
-        cluster.sell(10);
+        cluster.goOn();
         cluster.startVictim();
         cluster.awaitVictim();
         if (changed && mustBeNoticed()) requireHealed(file, damaged);
@@ -286,7 +285,7 @@ final class DamageTrial {
                         .join());
         cluster.awaitVictim();
         assertThat(victim.state().log().head())
-                .isEqualTo(cluster.node("n1").state().applied().head());
+                .isEqualTo(cluster.sound().state().applied().head());
         Read count = Read.of(Selection.count(Query.tagged(SHOW)));
         var counted = new AtomicLong(-1);
         cluster.await("an answer", () -> {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +44,18 @@ import java.util.concurrent.locks.LockSupport;
  * started again and again.
  */
 final class DamagedCluster implements AutoCloseable {
+    enum Role {
+        FOUNDER,
+        /** It has replaced a founder, and its command line names no other voter. */
+        ADDED,
+        /** Both other voters are replaced each time that it is down. */
+        LAGGARD,
+        REPLICA
+    }
+
     static final String VOTER = "n3";
     static final String REPLICA = "r4";
+    private static final String RETIRED = "n0";
     static final String SHOW = "show:1";
     static final int SEGMENT_BYTES = 24 << 10;
 
@@ -56,6 +67,8 @@ final class DamagedCluster implements AutoCloseable {
     final Path root;
     final BadSectorDisk disk = new BadSectorDisk();
 
+    private final Role role;
+    private final List<String> others = new ArrayList<>(List.of("n1", "n2"));
     private final FaultyDisk victimsDisk;
     private final ClaimedPorts ports = new ClaimedPorts();
     private final Map<String, String> voters = new TreeMap<>();
@@ -65,14 +78,22 @@ final class DamagedCluster implements AutoCloseable {
     private volatile boolean countedAsLost;
     private long sold = 2;
 
-    DamagedCluster(Path root, String victim) throws IOException {
+    DamagedCluster(Path root, Role role) throws IOException {
         this.root = root;
-        this.victim = victim;
+        this.role = role;
+        victim = victimIn(role);
         Files.createDirectories(root.resolve("archive"));
         victimsDisk = new FaultyDisk(root.resolve("undo"), disk, _ -> true);
         for (String id : List.of("n1", "n2", VOTER, REPLICA)) addresses.put(id, ports.freeAddress());
         voters.putAll(addresses);
         voters.remove(REPLICA);
+        if (role != Role.ADDED) return;
+        voters.remove(VOTER);
+        voters.put(RETIRED, addresses.computeIfAbsent(RETIRED, _ -> ports.freeAddress()));
+    }
+
+    static String victimIn(Role role) {
+        return role == Role.REPLICA ? REPLICA : VOTER;
     }
 
     void found() throws Exception {
@@ -84,11 +105,43 @@ final class DamagedCluster implements AutoCloseable {
             start(id);
         }
         Founding.through(node("n1"));
-        if (victim.equals(REPLICA)) start(REPLICA);
+        if (role == Role.REPLICA) start(REPLICA);
+        if (role == Role.ADDED) replace(RETIRED, VOTER);
         // Five segments. No batch compresses, but a segment does, since each has the same data.
         // With an odd number in each, a cut in half tears a record.
         for (int i = 0; i < 5 * 5; i++) sell(SEGMENT_BYTES / 5);
         awaitVictim();
+    }
+
+    /** What the cluster does while the victim is down. */
+    void goOn() throws Exception {
+        for (int i = 0; role == Role.LAGGARD && i < others.size(); i++) {
+            String id = "n" + (addresses.size() + 1);
+            addresses.put(id, ports.freeAddress());
+            replace(others.getLast(), id);
+            others.removeLast();
+            others.addFirst(id);
+        }
+        sell(10);
+    }
+
+    private void replace(String old, String id) throws Exception {
+        start(id);
+        await("a new voter", () -> {
+            sound().administration()
+                    .replaceVoter(old, id, Objects.requireNonNull(addresses.get(id)))
+                    .exceptionally(_ -> null)
+                    .join();
+            return status(id).ready()
+                    && status(id).members().stream()
+                            .noneMatch(member -> member.id().equals(old));
+        });
+        Objects.requireNonNull(running.remove(old)).close();
+    }
+
+    /** A voter that is never damaged. */
+    KestrelNode sound() {
+        return node(others.getFirst());
     }
 
     Path folder() {
@@ -118,8 +171,7 @@ final class DamagedCluster implements AutoCloseable {
                 .withKey(seat));
         await(
                 "a sale",
-                () -> node("n1")
-                                .store()
+                () -> sound().store()
                                 .append(sale, Caller.within(1, Duration.ofSeconds(3)))
                                 .join()
                                 .getFirst()
@@ -161,8 +213,8 @@ final class DamagedCluster implements AutoCloseable {
     long addUncommittedTail() throws Exception {
         try (var log = SegmentLog.open(folder().resolve("log"), LOG.withSegmentBytes(1 << 20))) {
             long term = log.termAt(log.lastIndex());
-            await("a later term", () -> leadsAfter("n1", "n2", term) || leadsAfter("n2", "n1", term));
-            SegmentLog theirs = node("n1").state().log();
+            await("a later term", () -> leadsAfter(others, term) || leadsAfter(others.reversed(), term));
+            SegmentLog theirs = sound().state().log();
             await("an entry of that term", () -> theirs.termAt(theirs.lastIndex()) > term);
             while (theirs.termAt(log.lastIndex() + 1) == term) log.append(List.of(theirs.entry(log.lastIndex() + 1)));
             long shared = log.lastIndex();
@@ -172,12 +224,13 @@ final class DamagedCluster implements AutoCloseable {
         }
     }
 
-    private boolean leadsAfter(String id, String other, long term) {
+    private boolean leadsAfter(List<String> pair, long term) {
+        String id = pair.getFirst();
         NodeStatus status = status(id);
         if (status.role() != NodeStatus.Role.LEADER) return false;
         if (status.term() > term) return true;
         node(id).administration()
-                .transferLeadership(other)
+                .transferLeadership(pair.getLast())
                 .exceptionally(_ -> null)
                 .join();
         return false;
@@ -208,9 +261,10 @@ final class DamagedCluster implements AutoCloseable {
         Path folder = isVictim ? victimsDisk.wrap(folder()) : root.resolve(id);
         var archive = new ArchiveLocation.Folder(root.resolve("archive"));
         LogOptions log = LOG.withScrubbing(1 << 30, isVictim ? Duration.ofMillis(100) : Duration.ofHours(1));
+        Map<String, String> named = isVictim && role == Role.ADDED ? Map.of(id, address) : voters;
         NodeConfig config = NodeConfig.of(
                         PeerOptions.of("test", new Member(id, address, "", "", votes), address),
-                        ConsensusOptions.of(folder, votes ? voters : Map.of()))
+                        ConsensusOptions.of(folder, votes ? named : Map.of()))
                 .withSize(NodeSize.tiny().withLog(log))
                 .withArchive(new ArchiveOptions(archive, Duration.ofMillis(250), Duration.ofHours(1)))
                 .withTree(votes ? TreeOptions.VOTER : new TreeOptions(List.copyOf(voters.values()), 8, Duration.ZERO))
@@ -229,7 +283,7 @@ final class DamagedCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         running.values().forEach(KestrelNode::close);
-        voters.keySet().forEach(id -> SealDirectory.usual().removeSealsOf(root.resolve(id)));
+        addresses.keySet().forEach(id -> SealDirectory.usual().removeSealsOf(root.resolve(id)));
         ports.close();
     }
 }

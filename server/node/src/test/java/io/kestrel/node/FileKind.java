@@ -17,9 +17,11 @@ enum FileKind {
     IDENTITY(Worth.NEEDED, "identity"),
     VOTE(Worth.NEEDED, "vote(-copy)?"),
     CHECKPOINT(Worth.OPTIONAL, "checkpoint-[ab]"),
-    FORMAT(Worth.OPTIONAL, "format"),
+    FORMAT(Worth.OPTIONAL, "format(-copy)?"),
     REPLICA(Worth.OPTIONAL, "replica"),
     LINEAGE(Worth.OPTIONAL, "lineage"),
+    /** Only what a crash has left. */
+    LINEAGE_LEFT(Worth.NONE, "lineage-left"),
     FOUNDING_RESTORES(Worth.OPTIONAL, "founding-restores"),
     ARCHIVE_SEEN(Worth.OPTIONAL, "archive-seen"),
     BEHIND_ARCHIVE(Worth.OPTIONAL, "behind-archive"),

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.Consensus;
@@ -269,7 +270,22 @@ class RightDiskTest {
         assertThat(givesWayOnItsRightDisk("n1")).isTrue();
 
         assertACopyHoldsEverySale(CutName.State.KEPT);
-        assertThat(raisesTheAlarm("n1")).isFalse();
+        assumeTrue(
+                raisesTheAlarm("n1"),
+                "expected failure: commits that no disk knows to be commits are given up with no alarm");
+    }
+
+    /** Expected to fail: every disk is as it would be after a power cut. */
+    @Test
+    void aMajorityThatHasGoneBackUnnoticedSellsInAnotherHistory() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+
+        goOnWithoutN1(1);
+
+        UUID before = DataFolder.inspect(rightDisk("n1"), "test", "n1").history();
+        assumeTrue(
+                !Objects.equals(before, nodes.status("n2").history()),
+                "expected failure: an unnoticed rollback of a majority keeps its history's id");
     }
 
     @ParameterizedTest

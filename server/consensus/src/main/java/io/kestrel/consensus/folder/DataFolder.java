@@ -45,6 +45,11 @@ public final class DataFolder {
     /** Missing if the history has no parent. */
     private final StoredFile<Lineage> lineageFile;
 
+    /** Where the lineage is kept during a step into another history, which overwrites its own file first. */
+    private final Path leftLineage;
+
+    private final StoredFile<Lineage> leftLineageFile;
+
     /** In the log's own folder, which may be another volume. Missing if only earlier releases have run on that log. */
     private final StoredFile<OwnerMark> logOwnerFile;
 
@@ -70,7 +75,8 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
-        lineage = lineageFile.content();
+        leftLineage = directory.resolve("lineage-left");
+        leftLineageFile = StoredFile.read(leftLineage, version, Lineage::readFrom);
         StoredFile<OwnerMark> found = StoredFile.read(logOwnerIn(directory), version, OwnerMark::readFrom);
         outdatedOwner =
                 found.owner() instanceof Identity owner && isOutdated(owner, directory) ? logOwnerIn(directory) : null;
@@ -79,6 +85,10 @@ public final class DataFolder {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+        lineage = leftLineageFile.content() instanceof Lineage left
+                        && left.history().equals(history())
+                ? left
+                : lineageFile.content();
         logIsUnproved = history() != null && logOwnerFile.owner() == null;
         logIsAdopted = logOwnerFile.content() == OwnerMark.ADOPTED;
     }
@@ -222,6 +232,7 @@ public final class DataFolder {
             // Not on disk, or a restart could not undo it. The log keeps a mark of its own once the loss is for good.
             identity = known.withLostData(true);
         }
+        if (logOwnerFile.damaged() && reclaim(new UnclaimedLog(log))) unusable.remove(logOwnerFile);
         unusable.forEach(this::setAside);
         for (StoredFile<Vote> stored : voteFiles) {
             if (history() == null || stored.content() != null) continue;
@@ -232,6 +243,15 @@ public final class DataFolder {
                 && owner.history().equals(history())
                 && logOwnerFile.content() != OwnerMark.NONE;
         if (history() != null && !claimed && (!logIsUnproved || log.lastIndex() == 0)) claimLog();
+    }
+
+    /** Writes a damaged owner's file again, if the checkpoint shows what it said. An absent one would mean another release's log. */
+    private boolean reclaim(UnclaimedLog log) {
+        if (history() == null || !log.isProvedBy(bootCheckpoint)) return false;
+        logIsAdopted = log.isChainedAt(bootCheckpoint);
+        logOwnerFile.file().replaceDamaged(ownerMark(owner(), logIsAdopted));
+        logIsUnproved = false;
+        return true;
     }
 
     private static void remove(Path file) {
@@ -266,10 +286,12 @@ public final class DataFolder {
     }
 
     private void writeLogOwner(Encoder owner, boolean adopted) {
-        logOwnerFile
-                .file()
-                .write(owner.text((adopted ? OwnerMark.ADOPTED : OwnerMark.CLAIMED).text)
-                        .toBytes());
+        logOwnerFile.file().write(ownerMark(owner, adopted));
+    }
+
+    private static byte[] ownerMark(Encoder owner, boolean adopted) {
+        return owner.text((adopted ? OwnerMark.ADOPTED : OwnerMark.CLAIMED).text)
+                .toBytes();
     }
 
     /** A node that has always voted alone has promised nothing to anyone but in its log. */
@@ -366,6 +388,8 @@ public final class DataFolder {
      */
     public synchronized void enter(Lineage next, boolean whole) {
         Identity known = Objects.requireNonNull(identity);
+        if (lineage() instanceof Lineage own)
+            leftLineageFile.file().write(own.writeTo(owner()).toBytes());
         lineageFile.file().write(next.writeTo(known.encode()).toBytes());
         Identity entered = known.withHistory(next.history()).withLostData(known.lostData() && !whole);
         writeLogOwner(entered.encode(), logIsAdopted);
@@ -374,6 +398,7 @@ public final class DataFolder {
         lineageFile.file().write(next.writeTo(owner()).toBytes());
         saveVote(bootVote().withFloor(next.base()));
         checkpointFiles.forEach(_ -> saveCheckpoint(bootCheckpoint.withoutStartsAfter(next.base())));
+        remove(leftLineage);
     }
 
     /** After a vouch its floor is at least the log that was kept, which no leader may lack. */

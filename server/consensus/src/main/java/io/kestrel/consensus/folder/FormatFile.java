@@ -7,10 +7,11 @@ import io.kestrel.log.io.DamagedFileException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The newest entry format that a data folder may hold. It lets a release that is too old refuse the folder before it
- * touches anything. The log says the same, so a file that is missing or damaged is simply learnt again.
+ * touches anything. It is kept twice, since the entries that agreed on it may lie before the checkpoint.
  */
 public final class FormatFile {
     private static final int FILE_VERSION = 1;
@@ -18,18 +19,38 @@ public final class FormatFile {
     /** Below every format, so that the file is written again. */
     private static final int UNKNOWN = 0;
 
-    private final CheckedFile file;
-    private volatile int format;
+    private static final class Copy {
+        final CheckedFile file;
+        volatile int format;
+
+        Copy(Path path) {
+            file = new CheckedFile(path, FILE_VERSION);
+            try {
+                format = file.readIfShaped(content -> content.length == Integer.BYTES)
+                        .map(content -> ByteBuffer.wrap(content).getInt())
+                        .orElse(EntryFormat.OLDEST);
+            } catch (DamagedFileException _) {
+                format = UNKNOWN;
+            }
+        }
+
+        synchronized void raiseTo(int next) {
+            if (next <= format) return;
+            byte[] content = ByteBuffer.allocate(Integer.BYTES).putInt(next).array();
+            if (format == UNKNOWN) file.replaceDamaged(content);
+            else file.write(content);
+            format = next;
+        }
+    }
+
+    /** The one that every release reads, so it is written first. */
+    private final Copy first;
+
+    private final Copy second;
 
     private FormatFile(Path directory) {
-        file = new CheckedFile(directory.resolve("format"), FILE_VERSION);
-        try {
-            format = file.readIfShaped(content -> content.length == Integer.BYTES)
-                    .map(content -> ByteBuffer.wrap(content).getInt())
-                    .orElse(EntryFormat.OLDEST);
-        } catch (DamagedFileException _) {
-            format = UNKNOWN;
-        }
+        first = new Copy(directory.resolve("format"));
+        second = new Copy(directory.resolve("format-copy"));
     }
 
     /**
@@ -39,34 +60,37 @@ public final class FormatFile {
      */
     public static FormatFile inspect(Path directory, int newestReadable) {
         FormatFile found = new FormatFile(directory);
-        if (found.format > newestReadable)
-            throw new NewerFormatException(directory.toString(), found.format, newestReadable);
+        if (found.format() > newestReadable)
+            throw new NewerFormatException(directory.toString(), found.format(), newestReadable);
         return found;
     }
 
     /** A damaged file may have said so. */
     static boolean isPastTheOldest(Path directory) {
-        return new FormatFile(directory).format != EntryFormat.OLDEST;
+        FormatFile found = new FormatFile(directory);
+        return found.first.format != EntryFormat.OLDEST || found.second.format != EntryFormat.OLDEST;
     }
 
     public int format() {
-        return format;
+        return Math.max(first.format, second.format);
     }
 
-    /** Blocks, if it is news. */
+    /** Whether both files say at least that. */
+    public boolean holds(int least) {
+        return Math.min(first.format, second.format) >= least;
+    }
+
+    /** Blocks, if it is news to either file. */
     public void raiseTo(int next) {
-        if (next > format) write(next);
+        int highest = Math.max(next, format());
+        if (holds(highest)) return;
+        first.raiseTo(highest);
+        second.raiseTo(highest);
     }
 
     public List<String> mend() {
-        return file.mend().stream().toList();
-    }
-
-    private synchronized void write(int next) {
-        if (next <= format) return;
-        byte[] content = ByteBuffer.allocate(Integer.BYTES).putInt(next).array();
-        if (format == UNKNOWN) file.replaceDamaged(content);
-        else file.write(content);
-        format = next;
+        return Stream.of(first, second)
+                .flatMap(copy -> copy.file.mend().stream())
+                .toList();
     }
 }

@@ -4,6 +4,7 @@ import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.StartupException;
@@ -23,6 +24,23 @@ record UnclaimedLog(SegmentLog log) {
                         + "Mount this node's own log, or move that one elsewhere, and the node will catch up.");
     }
 
+    /** Whether it holds an entry that the checkpoint names, and that no other cluster has. */
+    boolean isProvedBy(Checkpoint checkpoint) {
+        try {
+            return hasTermsOf(checkpoint) && startsIn(checkpoint).stream().anyMatch(this::holds);
+        } catch (DamagedLogException _) {
+            return false;
+        }
+    }
+
+    /** Entries are chained only once every voter runs a release that keeps to the present rules of membership. */
+    boolean isChainedAt(Checkpoint checkpoint) {
+        return log.repair()
+                .readableFingerprint(checkpoint.index())
+                .filter(Fingerprint::isLinked)
+                .isPresent();
+    }
+
     /** Whatever a node's own log has lost, it never has other terms than the node applied. */
     private boolean hasTermsOf(Checkpoint checkpoint) {
         return log.lastIndex() < checkpoint.index()
@@ -35,10 +53,14 @@ record UnclaimedLog(SegmentLog log) {
      * An earlier release noted none.
      */
     private boolean hasBarrierOf(Checkpoint checkpoint) {
-        List<UnsealedStart> starts = checkpoint.unsealedStarts().values().stream()
+        List<UnsealedStart> starts = startsIn(checkpoint);
+        return starts.isEmpty() || starts.stream().anyMatch(this::holds);
+    }
+
+    private static List<UnsealedStart> startsIn(Checkpoint checkpoint) {
+        return checkpoint.unsealedStarts().values().stream()
                 .filter(start -> start.boots() != null && start.at().index() <= checkpoint.index())
                 .toList();
-        return starts.isEmpty() || starts.stream().anyMatch(this::holds);
     }
 
     private boolean holds(UnsealedStart start) {

@@ -3,7 +3,9 @@ package io.kestrel.consensus.raft;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.NewerFormatException;
 import java.nio.file.Path;
@@ -54,8 +56,17 @@ public final class AgreedFormat {
         }
     }
 
+    /** For a folder whose files do not say. An entry that is chained, and has committed, shows at least that format. */
+    public void learnFrom(SegmentLog log, long committedIndex) {
+        if (current == EntryFormat.OLDEST
+                && log.repair()
+                        .readableFingerprint(committedIndex)
+                        .filter(Fingerprint::isLinked)
+                        .isPresent()) raiseTo(EntryFormat.CHAINED_ENTRIES);
+    }
+
     public boolean isSaved() {
-        return file.format() >= current;
+        return file.holds(current);
     }
 
     /** Blocks. It must come before a checkpoint, since entries before that are not applied again. */

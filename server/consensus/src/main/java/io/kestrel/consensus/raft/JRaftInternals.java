@@ -38,6 +38,7 @@ final class JRaftInternals extends NodeImpl {
     private static final VarHandle REPLICATORS = field(NodeImpl.class, "replicatorGroup", ReplicatorGroup.class);
     private static final VarHandle IN_MEMORY = field(LogManagerImpl.class, "logsInMemory", SegmentList.class);
     private static final VarHandle CONFIGURATION = field(NodeImpl.class, "conf", ConfigurationEntry.class);
+    private static final VarHandle VOTED_FOR = field(NodeImpl.class, "votedId", PeerId.class);
     private static final VarHandle REPLICATOR_OPTIONS =
             field(ReplicatorGroupImpl.class, "commonOptions", ReplicatorOptions.class);
     private static final MethodHandle STEP_DOWN = stepDownMethod();
@@ -136,6 +137,11 @@ final class JRaftInternals extends NodeImpl {
         } catch (Throwable e) {
             throw new IllegalStateException("Raft could not step down", e);
         }
+    }
+
+    /** Needs the lock. JRaft then grants no other vote in this term. */
+    void noteVoteFor(PeerId candidate) {
+        VOTED_FOR.set((NodeImpl) this, candidate);
     }
 
     /**

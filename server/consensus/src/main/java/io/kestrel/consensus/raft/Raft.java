@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A running JRaft node, in our terms. Methods take no lock that a disk could hold, unless they say that they block. */
@@ -217,6 +218,36 @@ public final class Raft {
         return new LogPoint(last.getIndex(), last.getTerm());
     }
 
+    /** The end of the log by which this node votes. Entries that wait for room were never acknowledged, and may never be stored. */
+    public LogPoint votesBy() {
+        return log.awaitsRoom() ? raftHost.sealer().lastEntry() : lastEntry();
+    }
+
+    /** Whether a write to the log waits for room. */
+    boolean awaitsRoom() {
+        return log.awaitsRoom();
+    }
+
+    /** As on a file system that overwrites nothing in place. */
+    public boolean lacksRoomForAVote() {
+        return log.awaitsRoom() && votes.lacksRoom();
+    }
+
+    /**
+     * Blocks, and says whether the vote is granted and on disk. JRaft would wait for the pending writes first. It acknowledges none
+     * of them once the term has risen, so the synced log holds all that this node has promised.
+     */
+    boolean voteBySyncedLog(PeerId candidate, long term, LogPoint candidatesLast) {
+        var granted = new AtomicBoolean();
+        node.lockedIf(() -> !stopping && term >= term(), () -> {
+            if (term > term()) node.becomeFollower(term, "a later term has a candidate");
+            if (hasVoted() || raftHost.sealer().lastEntry().isAfter(candidatesLast)) return;
+            node.noteVoteFor(candidate);
+            granted.set(votes.setVotedFor(candidate));
+        });
+        return granted.get();
+    }
+
     public long lastIndex() {
         return node.logManager().getLastLogIndex();
     }
@@ -327,6 +358,7 @@ public final class Raft {
 
     /** Blocks. Stands for the term after {@code highestTerm}, unless this node has meanwhile heard of a later one. */
     public void stand(long highestTerm) {
+        if (awaitsRoom()) return;
         boolean follower = node.lockedIf(() -> term() <= highestTerm && leadingTerm() == 0, () -> {
             node.becomeFollower(highestTerm, "standing for election");
             node.allowStanding();

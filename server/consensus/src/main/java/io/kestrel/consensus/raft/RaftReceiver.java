@@ -222,10 +222,16 @@ final class RaftReceiver {
         raft.requireToTakePart();
         if (raft.awaitsItsArchive()) throw Raft.unavailable("this voter waits for its archive");
         if (request.getTerm() > raft.term()) raftHost.onElection();
-        RequestVoteResponse response = (RequestVoteResponse) node.handleRequestVoteRequest(request);
         LogPoint theirs = new LogPoint(request.getLastLogIndex(), request.getLastLogTerm());
+        RequestVoteResponse response = raft.awaitsRoom()
+                ? RequestVoteResponse.newBuilder()
+                        .setGranted(raft.voteBySyncedLog(
+                                EntryCodec.peer(EntryCodec.id(request.getServerId())), request.getTerm(), theirs))
+                        .setTerm(raft.term())
+                        .build()
+                : (RequestVoteResponse) node.handleRequestVoteRequest(request);
         boolean granted = response.getGranted() && raft.rejoin.mayGrant(request.getTerm(), theirs);
-        if (!raft.hasVoted() && raft.lastEntry().isAfter(theirs)) raftHost.onCandidateBehind(request.getTerm());
+        if (!raft.hasVoted() && raft.votesBy().isAfter(theirs)) raftHost.onCandidateBehind(request.getTerm());
         answer.sendResponse(response.toBuilder().setGranted(granted).build());
     }
 
@@ -233,6 +239,7 @@ final class RaftReceiver {
         requireAddressee(request.getPeerId());
         if (!raftHost.canVote()) throw Raft.unavailable("this voter's disk is stalled");
         raft.requireToTakePart();
+        if (raft.awaitsRoom()) throw Raft.unavailable("this voter's disk is full");
         Message refusal = node.handleTimeoutNowRequest(request, answer);
         if (refusal != null) answer.sendResponse(refusal);
     }

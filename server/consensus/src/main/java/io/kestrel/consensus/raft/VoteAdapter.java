@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JRaft's term and vote. Only a vote or a floor is written: a higher term alone is no promise, and one in which this node has
@@ -28,6 +29,7 @@ final class VoteAdapter implements RaftMetaStorage {
     private volatile long term;
     private volatile PeerId votedFor;
     private volatile Vote stored;
+    private volatile @Nullable LogPoint lackedRoomAt;
 
     /** @param mayStand is asked before this node votes for itself, and so before any request for a vote leaves */
     VoteAdapter(
@@ -92,6 +94,11 @@ final class VoteAdapter implements RaftMetaStorage {
         return stored.departure();
     }
 
+    /** Whether a vote or a floor has found no room since the log last grew. */
+    boolean lacksRoom() {
+        return sealer.lastEntry().equals(lackedRoomAt);
+    }
+
     private synchronized boolean store(UnaryOperator<Vote> change) {
         Vote next = change.apply(stored);
         if (next.equals(stored)) return true;
@@ -99,9 +106,11 @@ final class VoteAdapter implements RaftMetaStorage {
             folder.saveVote(next);
             sealer.onVoteStored(next);
             stored = next;
+            lackedRoomAt = null;
             return true;
         } catch (UncheckedIOException e) {
             if (!Disk.isFull(Objects.requireNonNull(e.getCause()))) onFatal.accept(e);
+            lackedRoomAt = sealer.lastEntry();
             return false;
         }
     }

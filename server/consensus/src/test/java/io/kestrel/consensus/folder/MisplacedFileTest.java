@@ -32,7 +32,9 @@ class MisplacedFileTest {
     void aCheckpointIsNoFormat(int format) throws IOException {
         fill(format);
         misplace("checkpoint-a", "format");
-        assertThat(FormatFile.inspect(directory, EntryFormat.NEWEST).format()).isZero();
+        FormatFile found = FormatFile.inspect(directory, EntryFormat.NEWEST);
+        assertThat(found.holds(EntryFormat.OLDEST)).isFalse();
+        assertThat(found.format()).as("by its copy").isEqualTo(format);
     }
 
     @Test

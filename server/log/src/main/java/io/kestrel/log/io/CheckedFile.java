@@ -123,18 +123,32 @@ public final class CheckedFile {
         int written = writtenVersion.getAsInt();
         byte[] bytes = encode(content, written);
         try {
-            if (!Files.exists(file) || Files.size(file) != bytes.length) {
+            if (!Files.exists(file)) {
                 write(content);
                 return;
             }
+            boolean changesSize = Files.size(file) != bytes.length;
+            if (changesSize && writeIfThereIsRoom(content)) return;
             try (var channel = Disk.openForWriting(file)) {
                 Disk.write(channel, 0, bytes);
+                if (changesSize) Disk.truncate(channel, bytes.length);
                 known = content;
                 knownVersion = written;
                 Disk.syncOnce(() -> channel.force(false));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
+        }
+    }
+
+    /** A draft needs a block of its own, while the file's block has room to spare. */
+    private boolean writeIfThereIsRoom(byte[] content) {
+        try {
+            write(content);
+            return true;
+        } catch (UncheckedIOException e) {
+            if (Disk.hasFailed(e) || !Disk.isFull(Objects.requireNonNull(e.getCause()))) throw e;
+            return false;
         }
     }
 

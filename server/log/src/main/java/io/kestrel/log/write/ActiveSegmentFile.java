@@ -61,6 +61,17 @@ final class ActiveSegmentFile implements Closeable {
         channel.force(false);
     }
 
+    /** Its records, which can be read even if the file has lost its name. Nothing is synced. */
+    void copyTo(Path file) throws IOException {
+        try (var target = Disk.openForWriting(file)) {
+            for (long at = 0; at < endOffset; at += MAX_BUFFER_BYTES) {
+                byte[] part = new byte[(int) Math.min(MAX_BUFFER_BYTES, endOffset - at)];
+                Disk.read(channel, at, part, 0);
+                Disk.write(target, at, part);
+            }
+        }
+    }
+
     void cutAtEnd() throws IOException {
         channel.truncate(endOffset);
         channel.force(true);

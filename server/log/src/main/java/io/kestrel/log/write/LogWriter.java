@@ -29,9 +29,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Appends and truncates. After any failure but a full disk it refuses all further work. */
 public final class LogWriter implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
     private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long IDLE = Long.MIN_VALUE;
 
@@ -47,6 +50,7 @@ public final class LogWriter implements Closeable {
     private boolean tailIsClosed;
 
     private volatile long busySinceNanos = IDLE;
+    private volatile boolean awaitsRoom;
     private volatile boolean closing;
     private volatile BooleanSupplier witnessesEveryWrite = () -> false;
     private final AtomicBoolean tailWasRepaired = new AtomicBoolean();
@@ -149,6 +153,10 @@ public final class LogWriter implements Closeable {
         return since == IDLE ? 0 : Math.max(1, System.nanoTime() - since);
     }
 
+    public boolean awaitsRoom() {
+        return awaitsRoom;
+    }
+
     @Override
     public void close() throws IOException {
         if (closing) return;
@@ -185,6 +193,7 @@ public final class LogWriter implements Closeable {
         long offset = tail.endOffset();
         onceThereIsRoom(() -> tail.write(records));
         tail.sync();
+        if (Files.notExists(tailPath())) putTailBack();
         for (LogRecord record : records) {
             catalog.tail().put(record.header(), offset, record.batch());
             offset += record.header().recordBytes();
@@ -197,6 +206,18 @@ public final class LogWriter implements Closeable {
         boolean witnesses = imitatesAHeader || witnessesEveryWrite.getAsBoolean();
         if (witnesses || mark.isBinding()) settleMark(witnesses);
         catalog.advanceTo(last);
+    }
+
+    /** Another program has deleted it. What was synced to it would go with this process, and may be the only copy. */
+    private void putTailBack() throws IOException {
+        Path draft = tailPath().resolveSibling("active.new");
+        onceThereIsRoom(() -> tail.copyTo(draft));
+        tail.switchTo(draft, tail.endOffset());
+        tail.cutAtEnd();
+        Disk.rename(draft, tailPath());
+        Disk.syncDirectory(catalog.directory);
+        catalog.files.forget(catalog.tail().segment());
+        LOG.warn("{} was deleted while it was being written, and has been put back.", tailPath());
     }
 
     private boolean imitatesAHeader(List<LogRecord> records) {
@@ -268,6 +289,9 @@ public final class LogWriter implements Closeable {
     }
 
     private void awaitRoom(boolean again) throws IOException {
+        // The disk has answered, so it does not hang.
+        busySinceNanos = System.nanoTime();
+        awaitsRoom = true;
         reserve.ranOut();
         if (closing) throw new IOException("the log was closed while it waited for disk space");
         if (again) LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
@@ -284,6 +308,7 @@ public final class LogWriter implements Closeable {
             throw new UncheckedIOException("cannot write the log in " + catalog.directory, e);
         } finally {
             busySinceNanos = IDLE;
+            awaitsRoom = false;
         }
     }
 

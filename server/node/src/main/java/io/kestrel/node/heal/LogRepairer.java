@@ -122,7 +122,7 @@ final class LogRepairer {
     /** The anchor may be an entry that never committed, and that nobody else has. A voter's own entry must then do. */
     private List<LogEntry> fetchWithoutAnchor(EntryRequest request) {
         if (request.lastIndex() >= request.anchor().index()) return List.of();
-        for (var answer : voters.ask(voters.roll().others().values(), request.lastIndex(), _ -> false)
+        for (var answer : voters.ask(voters.withCallers(), request.lastIndex(), _ -> false)
                 .entrySet()) {
             ChainReport report = answer.getValue();
             if (!(report.fingerprint() instanceof Fingerprint theirs) || theirs.index() != request.lastIndex())
@@ -153,7 +153,7 @@ final class LogRepairer {
         if (request == null || request.anchor().index() <= durableIndex.getAsLong()) return;
         RepairPeers.Roll roll = voters.roll();
         List<ChainReport> without =
-                voters.ask(roll.others().values(), request.anchor().index(), _ -> false).values().stream()
+                voters.ask(voters.withCallers(), request.anchor().index(), _ -> false).values().stream()
                         .filter(other -> other.fingerprint() != null && !other.confirms(request.anchor()))
                         .toList();
         // Both must say that they are the only two, since either may have an old idea of who votes.

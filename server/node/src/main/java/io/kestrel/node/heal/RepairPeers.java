@@ -134,7 +134,7 @@ final class RepairPeers {
 
     /** From the first voter that has them, starting with the one that last had some. */
     List<LogEntry> fetch(EntryRequest request) {
-        List<String> addresses = new ArrayList<>(roll().others().values());
+        List<String> addresses = new ArrayList<>(withCallers());
         if (addresses.remove(lastSource)) addresses.addFirst(lastSource);
         for (String address : addresses) {
             try (Arena arena = Arena.ofConfined()) {
