@@ -156,17 +156,33 @@ export class Decision<F extends Facts, R> {
       earlier = (await ask(this.cluster, wire.Store.method.lookUp, { key }, this.deadline)).committed!;
       const then = this.#facts.map(([, fact]) => ({ ...fact.selection, before: earlier.first }));
       const its = create(wire.SelectionSchema, { query: {}, after: earlier.first - 1n, before: earlier.last + 1n });
-      ({ matches } = await read(this.cluster, [...then, its], earlier.last, this.deadline, "client"));
-    } catch {
+      const select = (wanted: wire.Selection[]) => read(this.cluster, wanted, earlier.last, this.deadline, "client");
+      ({ matches } = await select([...then, its]).catch((error: unknown) => {
+        if (error instanceof InvalidError && error.code === "FORBIDDEN") return select(then);
+        throw error;
+      }));
+    } catch (error) {
+      if (error instanceof InvalidError && error.code === "FORBIDDEN") return invalid(key, error);
       // Refused would be taken for "no sale", and there may well be one.
       const message = `the key has committed, but its events could not be read: ${this.deadline.reason}`;
       return { kind: "unknown", key, message };
     }
-    const committed = matches.at(-1)!.events;
-    const { events } = await this.#verdictOn(matches);
+    const committed = matches[this.#facts.length]?.events;
+    const { events, followUp } = await this.#verdictOn(matches);
+    if (!committed) return events ? this.#comparedByTheStore(events, followUp) : { kind: "keyReused", key, events: [] };
     return events?.length === committed.length && events.every((event, i) => isSame(event, committed[i]!.event!))
       ? { ...decode.committed(key, earlier), duplicate: true }
       : { kind: "keyReused", key, events: committed.map(decode.event) };
+  }
+
+  /** For a token that reads only some types. The store compares a resend, and one so late cannot commit. */
+  async #comparedByTheStore(events: wire.Event[], followUp: wire.FollowUp | undefined): Promise<Outcome<R>> {
+    const key = this.#key;
+    const resend = { key, events, followUp, condition: [], limits: [], ack: undefined, notAfterMillis: 0n };
+    const answer = await append(this.cluster, resend, this.deadline, "client");
+    if (answer.kind === "invalid" && answer.code === "KEY_REUSED") return { kind: "keyReused", key, events: [] };
+    if (answer.kind === "committed" || answer.kind === "invalid") return answer;
+    return { kind: "unknown", key, message: "the key has committed, but its events could not be compared" };
   }
 }
 

@@ -1,7 +1,7 @@
 """Reads facts, runs the application's logic, and appends on the condition that the facts still hold."""
 
 from collections.abc import Callable, Iterable
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any
 
 from . import _calls, _wire
@@ -16,6 +16,7 @@ FollowUpOf = FollowUp | Callable[[Facts], FollowUp | None] | None
 
 # These describe an attempt and not what happened, so each retry may have new values.
 _TRACE_CONTEXT = ("traceparent", "tracestate", "baggage")
+_LONG_AGO = datetime.fromtimestamp(0, UTC)
 
 
 def decide(
@@ -70,7 +71,7 @@ def decide(
             break
     try:
         earlier = earlier or (yield from _calls.look_up(cluster, key, budget))
-        if earlier and (yield from _committed_by_this_decision(cluster, facts, logic, earlier, budget)):
+        if earlier and (yield from _committed_by_this_decision(cluster, facts, logic, follow_up, key, earlier, budget)):
             return Committed(earlier.first, earlier.last, duplicate=True)
     except Refused as refused:
         raise Unknown(key, f"the key has committed, but its events could not be read: {refused}") from refused
@@ -94,17 +95,39 @@ def _committed_in_spite_of(fault: Exception, cluster: Cluster, own_key: str | No
 
 
 def _committed_by_this_decision(
-    cluster: Cluster, facts: list[Fact[Any]], logic: Logic, earlier: Committed, budget: Budget
+    cluster: Cluster,
+    facts: list[Fact[Any]],
+    logic: Logic,
+    follow_up: FollowUpOf,
+    key: str,
+    earlier: Committed,
+    budget: Budget,
 ) -> Steps[bool]:
     """If it was, its condition made its facts true just before those events. Deciding on them gives the same events."""
-    selections = [_calls.before(fact._selection, earlier.first) for fact in facts]
-    selections.append(pb.Selection(after=earlier.first - 1, before=earlier.last + 1))
-    *then, committed = (yield from _calls.select(cluster, selections, earlier.last, budget)).matches
+    then = [_calls.before(fact._selection, earlier.first) for fact in facts]
+    its_events = pb.Selection(after=earlier.first - 1, before=earlier.last + 1)
+    committed = None
     try:
-        events = _wire.listed(logic(Facts(dict(zip(facts, then, strict=True)))))
+        *found, committed = (yield from _calls.select(cluster, [*then, its_events], earlier.last, budget)).matches
+    except Invalid as invalid:
+        if invalid.kind != "FORBIDDEN":
+            raise
+        found = list((yield from _calls.select(cluster, then, earlier.last, budget)).matches)
+    values = Facts(dict(zip(facts, found, strict=True)))
+    try:
+        events = _wire.listed(logic(values))
     except Rejected:
         return False
-    return [_content(e) for e in events] == [_content(_wire.stored(e).event) for e in committed.events]
+    if committed is not None:
+        return [_content(e) for e in events] == [_content(_wire.stored(e).event) for e in committed.events]
+
+    # The token reads only some types. The store compares a resend with its key's events, and one so late cannot commit.
+    later = follow_up(values) if callable(follow_up) else follow_up
+    try:
+        yield from _calls.settle(cluster, _wire.append(events, [], [], key, _LONG_AGO, None, later), budget)
+    except KeyReused:
+        return False
+    return True
 
 
 def _content(event: Event) -> tuple[object, ...]:

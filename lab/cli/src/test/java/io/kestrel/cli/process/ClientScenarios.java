@@ -607,6 +607,10 @@ abstract class ClientScenarios extends HistoryScenarios {
             client.read(Query.tagged(seat)).expect("invalid").has("kind", "FORBIDDEN");
             client.subscribe(Query.tagged(seat), 0).first().is("invalid").has("kind", "FORBIDDEN");
             client.subscribe(Query.ofTypes("SeatSold"), 0).first().is("event").has("writer", "box-office");
+
+            client.buy("seat:next", fan).with("key", "order").expect("accepted");
+            client.buy("seat:next", fan).with("key", "order").expect("accepted").has("duplicate", true);
+            client.buy("seat:next", "fan:other").with("key", "order").expect("keyReused");
         }
     }
 
