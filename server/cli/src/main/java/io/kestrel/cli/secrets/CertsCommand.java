@@ -7,6 +7,7 @@ import io.kestrel.cli.common.Table;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Member;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +31,13 @@ import picocli.CommandLine.Parameters;
           kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example""")
 @SuppressWarnings("NullAway.Init")
 public final class CertsCommand implements Runnable {
+    private static final Path USUAL_FOLDER = Path.of("secrets");
+
     @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "As given to 'kestrel node'.")
     String cluster;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")
-    Path out = Path.of("secrets");
+    Path out = USUAL_FOLDER;
 
     @Option(
             names = "--days",
@@ -61,7 +64,15 @@ public final class CertsCommand implements Runnable {
                 require(host, Secrets::isHost, "a host name or address, without a port");
         });
 
+        boolean isNew = Files.notExists(new Secrets(out).authority());
+        if (isNew && out.equals(USUAL_FOLDER) && Files.exists(new Secrets(Path.of(".")).authority()))
+            throw CommandFailure.invalid(
+                    "This folder has the ca.pem of an authority already, so nothing was made. Give --out the folder with its ca.key, or a new one for another cluster.");
         Secrets secrets = Secrets.openOrCreate(out);
+        if (isNew)
+            output.note(
+                    "Made a new authority in " + out.toAbsolutePath()
+                            + ". No existing cluster accepts its certificates: for one of those, give --out that cluster's folder.");
         nodes.forEach((id, hosts) -> secrets.issue(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
         output.result(
                 () -> describe(secrets),

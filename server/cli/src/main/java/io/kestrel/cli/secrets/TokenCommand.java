@@ -10,6 +10,7 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Scope;
 import io.kestrel.gateway.access.Token;
 import io.kestrel.gateway.access.TypeSet;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,8 +35,10 @@ import picocli.CommandLine.Parameters;
           kestrel token revoke box-office --tokens /etc/kestrel/tokens""")
 public final class TokenCommand {
     static final class Place {
+        private static final Path USUAL = Path.of("secrets", "tokens");
+
         @Option(names = "--tokens", paramLabel = "FILE", description = "Default: ${DEFAULT-VALUE}.")
-        Path path = Path.of("secrets", "tokens");
+        Path path = USUAL;
     }
 
     static final class ScopeOptions {
@@ -88,6 +91,11 @@ public final class TokenCommand {
         if (!name.matches(Token.NAME_PATTERN))
             throw CommandFailure.invalid(
                     "A token's name is up to 63 letters, digits, dots, dashes, underscores and @.");
+        boolean beginsFile = Files.notExists(place.path);
+        if (beginsFile && place.path.equals(Place.USUAL))
+            throw CommandFailure.invalid(
+                    "There is no " + place.path.toAbsolutePath()
+                            + ", so no token was added. Go to the folder in which 'kestrel certs' ran, or name the cluster's file with --tokens.");
         Scope scope;
         String secret;
         try {
@@ -105,7 +113,10 @@ public final class TokenCommand {
                     ExitCode.FAILED,
                     "The secret could not be printed, so the token was not kept. Check where the output goes, and add it again.");
         }
-        output.note("Copy " + place.path + " to every node before the token is used.");
+        if (beginsFile)
+            output.note(
+                    place.path + " is a new file, with this token alone. A node that is given it accepts no other.");
+        else output.note("Copy " + place.path + " to every node before the token is used.");
     }
 
     @Command(description = "Remove a token. Streams that are open with it end too.")
