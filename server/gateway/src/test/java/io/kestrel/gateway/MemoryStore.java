@@ -36,6 +36,7 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Administration.DiskSpace;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
+import io.kestrel.node.api.DryRun;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
@@ -208,6 +209,16 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public synchronized CompletableFuture<List<String>> keys(
+            String family, String start, int limit, Consistency consistency, Caller caller) {
+        return snapshot(consistency, caller)
+                .thenApply(_ -> keys.keySet().stream()
+                        .filter(key -> key.startsWith(family + start))
+                        .limit(limit)
+                        .toList());
+    }
+
+    @Override
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return snapshot(consistency, caller).thenApply(snapshot -> new RuleList(snapshot.head(), rules, false));
     }
@@ -227,6 +238,22 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public @Nullable IndexAccess index() {
         return index;
+    }
+
+    @Override
+    public CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller) {
+        return CompletableFuture.failedFuture(notReady());
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> rulesThat(
+            Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller) {
+        return CompletableFuture.failedFuture(notReady());
+    }
+
+    @Override
+    public CompletableFuture<RuleViolations> checkRuleOnCountedTags(Rule rule, String afterTag, Caller caller) {
+        return CompletableFuture.failedFuture(notReady());
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -112,7 +111,25 @@ class UmaDbTest extends GatewayTest {
 
         long again = append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "2")));
 
-        assumeTrue(again == first, "expected failure: a traced resend across the move to format 4 is stored twice");
+        assertThat(again).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {EntryFormat.COMPRESSED_SEGMENTS, EntryFormat.CHAINED_ENTRIES, EntryFormat.NEWEST})
+    void onlyOneOfTwoAttemptsNeedHaveATrace(int firstFormat) {
+        for (boolean tracedFirst : List.of(true, false)) {
+            Uma.Event sale = sold().build();
+            String json = "{'events':[{'type':'Sold','id':'" + UUID.randomUUID() + "'%s}]}";
+            store.entryFormat = firstFormat;
+            for (boolean isTraced : List.of(tracedFirst, !tracedFirst)) {
+                append(Uma.AppendRequest.newBuilder()
+                        .addEvents(isTraced ? traced(sale, "1").build() : sale));
+                post("/dcb/append", json.formatted(isTraced ? ",'metadata':{'traceparent':'1'}" : ""));
+                store.entryFormat = EntryFormat.NEWEST;
+            }
+        }
+
+        assertThat(store.events()).hasSize(4);
     }
 
     @ParameterizedTest

@@ -175,6 +175,11 @@ final class RandomTraffic {
         if (control != null) control.interrogate(view, history);
         if (history.keys.isEmpty()) return;
         String key = history.keys.get(random.nextInt(history.keys.size()));
+        if (key.startsWith("order-") && history.lookUp(key, view.head()) != null)
+            assertThat(view.keys("order-", key.substring(6, 7), history.keys.size() + history.closedKeys.size()))
+                    .contains(key)
+                    .doesNotHaveDuplicates()
+                    .allMatch(found -> found.startsWith(key.substring(0, 7)));
         for (String asked : List.of(key, key.toLowerCase(Locale.ROOT), key.substring(1))) {
             // A near miss may spell a closed key, which an earlier view is free to know of.
             if (history.hasClosed(asked)) continue;

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.net.URI;
@@ -14,6 +16,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -25,7 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** {@code /v1/explain} judges apart from the sequencer, so here the two are held against each other. */
+/** {@code /v1/explain} is held against what the store then answers. */
 class ExplainTest extends RealProcessTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -70,6 +73,44 @@ class ExplainTest extends RealProcessTest {
                         "rule",
                         "malformed",
                         "beyond_head");
+    }
+
+    @Test
+    void aFollowUpIsPartOfItsKeysContent() throws Exception {
+        start(1);
+        var events = List.of(Map.of("type", "SeatHeld"));
+        var hold =
+                Map.of("events", events, "key", "hold", "followUp", Map.of("afterMillis", 300_000, "events", events));
+        post("append", hold);
+
+        assertThat(post("explain", hold).path("wouldBe").asText()).isEqualTo("duplicate");
+        for (Object other : List.of(
+                Map.of("events", events, "key", "hold"),
+                Map.of("events", events, "key", "hold", "followUp", Map.of("afterMillis", 600_000, "events", events))))
+            assertThat(post("explain", other).path("wouldBe").asText()).isEqualTo("key_reused");
+    }
+
+    @Test
+    void aReceiptIsJudgedBeforeTheConditionAndIsNotUsedUp() throws Exception {
+        start(1);
+        client().consumers().put(ConsumerDefinition.of("mail", Query.ofTypes("SeatSold")));
+        committed(client().append(sale("A1", "ada")));
+        String receipt = client().consumers()
+                .receive("mail", 1, Duration.ofMinutes(1))
+                .getFirst()
+                .receipt()
+                .token();
+        var mail = Map.of(
+                "events", List.of(Map.of("type", "MailSent", "tags", List.of("fan:ada"))),
+                "condition", List.of(Map.of("query", query("MailSent", "fan:ada"))),
+                "ack", Map.of("consumer", "mail", "receipt", receipt));
+
+        assertThat(post("explain", mail).path("wouldBe").asText()).isEqualTo("committed");
+        assertThat(post("append", mail).path("first").asInt()).isEqualTo(2);
+        JsonNode ended = post("explain", mail);
+        assertThat(ended.path("wouldBe").asText()).isEqualTo("declined");
+        assertThat(ended.at("/receipt/holds").asText()).isEqualTo("false");
+        assertThat(post("append", mail).path("staleReceipt").asBoolean()).isTrue();
     }
 
     @Test

@@ -176,6 +176,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             POST /v1/explain | scoped | {events:[{type:'MailSent'}],limits:[{taken:{items:[{types:['MailSent','$READ']}]},atMost:9}]}
             POST /v1/explain | scoped | {events:[{type:'$READ',tags:['fan:ada']}]}
             POST /v1/explain | scoped | {events:[{type:'MailSent'}],key:'$KEY'}
+            POST /v1/explain | scoped | {events:[{type:'MailSent'}],followUp:{events:[{type:'MailSent'}],afterMillis:1,unless:QUERY}}
             POST /v1/explain | open | {events:[{type:'MailSent'}],key:'declined'}
             POST /dcb/append | scoped | {events:[{type:'$APPENDED'}]}
             POST /dcb/append | scoped | {events:[{type:'MailSent'}],condition:{failIfEventsMatch:QUERY}}

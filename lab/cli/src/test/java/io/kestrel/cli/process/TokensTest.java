@@ -174,7 +174,7 @@ class TokensTest extends SecureProcessTest {
                         "Denied GET /v1/status to a caller with no known token",
                         "Denied kestrel.v1.Store/Read to a caller with no known token",
                         "Denied kestrel.v1.Store/Exchange to token 'read'",
-                        "Admin call POST /v1/admin/remove-voter by token 'ada' at 127.0.0.1: {\"id\": \"n1\"}",
+                        "Admin call POST /v1/admin/remove-voter by token 'ada' at 127.0.0.1: {\"id\":\"n1\"}",
                         "Admin call POST /v1/admin/remove-voter by token 'ada' at 127.0.0.1 failed",
                         "Admin call kestrel.v1.Admin/Verify by token 'admin'",
                         "Backup by token 'admin'")

@@ -52,6 +52,7 @@ public final class AuditLog {
                         skipped == 0 ? "" : " (%,d earlier denials were not logged)".formatted(skipped)));
     }
 
+    /** @param arguments from {@link AuditedArguments} */
     void adminCall(Permit permit, String arguments) {
         if (permit.call().equals(BACKUP)) {
             RateLimit limit = backups.computeIfAbsent(permit.token().holder(), _ -> new RateLimit(1));
@@ -59,10 +60,7 @@ public final class AuditLog {
             return;
         }
         log.accept("Admin call %s by %s%s"
-                .formatted(
-                        printable(permit.call()),
-                        who(permit),
-                        arguments.isBlank() ? "" : ": " + oneLine(AuditedArguments.shorten(arguments))));
+                .formatted(printable(permit.call()), who(permit), arguments.isBlank() ? "" : ": " + arguments));
     }
 
     void adminCallFailed(Permit permit, String reason) {

@@ -54,13 +54,16 @@ public record Permit(
         return new InvalidRequestException(new AppendResult.Invalid(AppendResult.Invalid.Kind.FORBIDDEN, field, why));
     }
 
-    /** A read can wait for a position that does not exist yet, and must not show it to a token that was revoked meanwhile. */
+    /** A read can wait an hour for a position that does not exist yet. It fails as soon as its token is revoked. */
     public <T> CompletableFuture<T> stillHoldsFor(Consistency reach, CompletableFuture<T> answer) {
         if (needed != Grant.READ || !(reach instanceof Consistency.AtLeast) || answer.isDone()) return answer;
-        return answer.thenApply(result -> {
+        CompletableFuture<T> guarded = answer.thenApply(result -> {
             require();
             return result;
         });
+        Runnable end = () -> guarded.completeExceptionally(TokenState.withdrawn());
+        token.whenRevoked(end);
+        return guarded.whenComplete((_, _) -> token.forget(end));
     }
 
     /** Does the call's work. If that takes more than the right to append, it is logged first, so that not even a crash hides it. */

@@ -92,6 +92,7 @@ public final class TokenState {
 
     /** Runs {@code observer} at most once, on any thread. */
     public void whenRevoked(Runnable observer) {
+        if (equals(ANYONE)) return;
         onRevoked.add(observer);
         if (isRevoked()) tell(observer);
     }
@@ -123,7 +124,7 @@ public final class TokenState {
     }
 
     /** Not final, since the client may hold the token's successor. If not, its next call is turned away for good. */
-    private static UnavailableException withdrawn() {
+    static UnavailableException withdrawn() {
         return new UnavailableException(
                 "this stream's token has been revoked, or given another scope; connect again", Duration.ZERO);
     }

@@ -18,11 +18,14 @@ import org.slf4j.LoggerFactory;
 public final class TokenWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TokenWatch.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
+    /** Ten seconds, in which a file may be deleted and written anew, or be given its owner. */
+    private static final int MOST_FAILED_LOOKS = 40;
 
     private final Path file;
     private final Tokens tokens = new Tokens();
     private List<String> applied;
     private @Nullable List<String> lastSeen;
+    private long failedLooks;
     private volatile boolean closed;
 
     /** Bad lines are known by number only, since one may be a secret that was pasted by mistake. */
@@ -78,11 +81,11 @@ public final class TokenWatch implements AutoCloseable {
             lastSeen = read();
         } catch (IOException e) {
             lastSeen = null;
-            if (before != null)
-                LOG.warn("Cannot read {} ({}). Its last tokens stay in force until it is back.", file, e.toString());
+            onUnreadable(e);
             return;
         }
-        if (!lastSeen.equals(before) || lastSeen.equals(applied)) return;
+        failedLooks = 0;
+        if (!lastSeen.equals(before) || (lastSeen.equals(applied) && tokens.areKnown())) return;
 
         applied = lastSeen;
         Parsed parsed = Parsed.from(applied);
@@ -93,6 +96,18 @@ public final class TokenWatch implements AutoCloseable {
                         .map(token -> token.name() + " (" + token.grant()
                                 + token.scope().toWords() + ")")
                         .toList());
+    }
+
+    /** What it cannot read may be a revocation. */
+    private void onUnreadable(IOException why) {
+        if (++failedLooks == 1)
+            LOG.warn("Cannot read {} ({}). Its last tokens stay in force for ten seconds.", file, why.toString());
+        if (failedLooks != MOST_FAILED_LOOKS) return;
+        tokens.forget();
+        LOG.error(
+                "Cannot read {} ({}). This node refuses every client until it can. Put the file back, or correct its owner and mode.",
+                file,
+                why.toString());
     }
 
     @Override

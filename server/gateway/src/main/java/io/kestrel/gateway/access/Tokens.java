@@ -2,7 +2,9 @@ package io.kestrel.gateway.access;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.UnavailableException;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +20,7 @@ public final class Tokens {
 
     private Map<String, TokenState> passesByHash = Map.of();
     private volatile List<Entry> entries = List.of();
+    private volatile boolean areKnown = true;
 
     Tokens() {}
 
@@ -31,16 +34,35 @@ public final class Tokens {
         if (equals(NOT_ASKED_FOR)) return TokenState.ANYONE;
         if (authorization == null) throw unauthenticated("is missing; send 'Authorization: Bearer TOKEN'");
         byte[] hash = Token.hash(secretIn(authorization));
+        boolean wereKnown = areKnown;
         TokenState found = null;
         // No early exit, so that the time taken says nothing about any hash.
         for (Entry entry : entries) {
             if (MessageDigest.isEqual(entry.hash, hash)) found = entry.token;
         }
+        // Not final, since another node may know it.
+        if (found == null && !(wereKnown && areKnown))
+            throw new UnavailableException("this node cannot read its tokens; see its log", Duration.ofSeconds(1));
         if (found == null) throw unauthenticated("holds no token that this node knows; ask its operator for one");
         return found;
     }
 
+    /** False while the node refuses every token, since it cannot tell which have been revoked. */
+    public boolean areKnown() {
+        return areKnown;
+    }
+
+    synchronized void forget() {
+        areKnown = false;
+        accept(List.of());
+    }
+
     synchronized void replace(List<Token> tokens) {
+        accept(tokens);
+        areKnown = true;
+    }
+
+    private void accept(List<Token> tokens) {
         Map<String, Token> byHash = new HashMap<>();
         for (Token token : tokens) byHash.merge(token.sha256(), token, Token::intersection);
 

@@ -12,6 +12,8 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.AnswerSize;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
@@ -29,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +46,7 @@ public final class AdmissionControl {
     /** Decoding more than this would hold up an event loop's other connections. */
     public static final int LARGE_REQUEST_BYTES = 64 << 10;
 
+    private static final int LAST_PART = 64;
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
     // They have no stack traces, so one of each will do.
     private static final UnavailableException NO_ROOM =
@@ -67,6 +71,7 @@ public final class AdmissionControl {
     private final LoadShedder virtualThreads = new LoadShedder();
 
     private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
+    final TracedResend resends = new TracedResend();
     private final PagePool pages;
     private final ContactCheck contact;
     private final AtomicLong clients = new AtomicLong();
@@ -75,10 +80,15 @@ public final class AdmissionControl {
     private int unstartedThreads;
     private volatile boolean closing;
 
-    private record Groups(MemoryAccount.Group requests, MemoryAccount.Group streams, MemoryAccount.Group buffers) {
+    private record Groups(
+            MemoryAccount.Group connections,
+            MemoryAccount.Group requests,
+            MemoryAccount.Group streams,
+            MemoryAccount.Group buffers) {
 
         Client.Shares newShares() {
-            return new Client.Shares(requests.newShare(), streams.newShare(), buffers.newShare());
+            return new Client.Shares(
+                    connections.newShare(), requests.newShare(), streams.newShare(), buffers.newShare());
         }
     }
 
@@ -118,14 +128,28 @@ public final class AdmissionControl {
         return new Client(clients.incrementAndGet(), this, anonymous.newShares());
     }
 
-    synchronized Client.Shares newShares(TokenState token) {
-        return groupsByToken
-                .computeIfAbsent(token, _ -> newGroups(token.grants(Grant.APPEND)))
-                .newShares();
+    Client.Shares newShares(TokenState token) {
+        return groupsOf(token).newShares();
+    }
+
+    /** Whether the token is down to its last connections, which are kept for calls that end soon. Asking it takes no lock. */
+    BooleanSupplier shortageOf(TokenState token) {
+        MemoryAccount.Group room = groupsOf(token).connections;
+        return () -> room.roomBytes() < memory.totalBytes() / LAST_PART || connections.areFewLeftFor(token);
+    }
+
+    /** For a call that keeps its connection for as long as it likes. */
+    void requireRoomToStay(TokenState token) {
+        if (shortageOf(token).getAsBoolean()) throw overloaded();
+    }
+
+    private synchronized Groups groupsOf(TokenState token) {
+        return groupsByToken.computeIfAbsent(token, _ -> newGroups(token.grants(Grant.APPEND)));
     }
 
     private Groups newGroups(boolean writes) {
-        return new Groups(memory.newGroup(writes), memory.newGroup(false), buffers.newGroup(false));
+        return new Groups(
+                memory.newGroup(false), memory.newGroup(writes), memory.newGroup(false), buffers.newGroup(false));
     }
 
     /** Runs {@code work} on a virtual thread, unless that thread waits too long for its start. */
@@ -221,7 +245,6 @@ public final class AdmissionControl {
 
     /** Throws only if the token's scope forbids the group, which the store then never sees. */
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
-        sampler.append(permit.token().name(), group);
         permit.token().spendOnGroupOf(group.members());
         return permit.token().limitsTypes()
                 ? new ScopedStore(this, permit, caller).append(group)
@@ -235,7 +258,6 @@ public final class AdmissionControl {
 
     public CompletableFuture<ReadResult> read(Read read, Permit permit, Caller caller) {
         Limits.validate(read);
-        sampler.read(permit.token().name(), read.selections());
         ScopeCheck.require(permit, read);
         return permit.stillHoldsFor(read.consistency(), store.read(read, caller));
     }
@@ -256,6 +278,13 @@ public final class AdmissionControl {
 
     public static UnavailableException overloaded() {
         return NO_ROOM;
+    }
+
+    /** To wait is no remedy for an answer that could never fit. */
+    public static UnavailableException noRoomForAnswer(Charge charge, long answerBytes) {
+        if (charge.couldGrow(AnswerSize.COPIES * answerBytes)) return NO_ROOM;
+        return new UnavailableException(
+                "the answer is too large for this node's heap; ask a larger node", Duration.ofSeconds(1));
     }
 
     public static UnavailableException waitedTooLong() {

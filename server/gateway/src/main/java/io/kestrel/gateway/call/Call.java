@@ -8,6 +8,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
@@ -19,6 +20,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleList;
@@ -31,6 +33,8 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
+import io.kestrel.node.api.DryRun;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
@@ -40,11 +44,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +89,7 @@ public final class Call {
     private long largestRulePageBytes;
     private boolean takesBlocks;
     private boolean hasScanned;
+    private boolean hasAppended;
 
     /** Takes each page of a long read, of which any may be empty. Only the last can be {@code truncated}, by the limit of the selection. */
     public interface PageSink {
@@ -190,11 +197,29 @@ public final class Call {
         ScopeCheck.require(permit, "query", query);
     }
 
-    /** The same for the queries of an append that will only be explained. */
-    public void validateQueries(Append append) {
+    /** Asks the leader, and changes nothing. */
+    public boolean isCurrent(Receipt receipt) {
+        ConsumerLimits.validate(receipt);
+        if (!permit.readsEverything())
+            new ScopedStore(admission, permit, caller)
+                    .requireConsumer(receipt.consumer(), Consistency.ANY)
+                    .join();
+        Consumers consumers = admission.store().consumers();
+        consumers.requireAvailable();
+        return consumers.holds(receipt, caller);
+    }
+
+    /** The answer's reason may hold what the token cannot see. */
+    public DryRun dryRun(Append append, boolean receiptHolds) {
         Limits.validate(append);
-        append.condition().clauses().forEach(clause -> ScopeCheck.require(permit, "condition", clause.query()));
-        append.limits().forEach(limit -> ScopeCheck.require(permit, limit));
+        return new ScopedStore(admission, permit, caller)
+                .dryRun(FlatGroup.of(Group.of(append)), receiptHolds)
+                .join();
+    }
+
+    /** For {@code top}. A handler says this once, however often it then asks the store. */
+    public void countAsRead(List<Selection> selections) {
+        admission.sampler().read(permit.token().name(), selections);
     }
 
     int entryFormat() {
@@ -226,12 +251,37 @@ public final class Call {
      */
     public AppendResult settle(Append append) {
         AppendResult answer = append(append);
-        while (isOpen(answer) && !ended.isDone() && caller.nanosLeft() > 2 * RESEND_NANOS) {
+        while (isOpen(answer) && hasTimeToResend()) {
             LockSupport.parkNanos(this, RESEND_NANOS);
             AppendResult again = append(append);
             if (!(again instanceof AppendResult.Refused)) answer = again;
         }
         return answer;
+    }
+
+    /** For an append that is to be {@linkplain #settle settled}, so this too waits out a change of leader. */
+    public String keyFor(TracedResend.Keyless append) {
+        while (true) {
+            try {
+                return admission.resends.keyFor(this, append);
+            } catch (CompletionException failure) {
+                if (!(failure.getCause() instanceof UnavailableException) || !hasTimeToResend()) throw failure;
+                LockSupport.parkNanos(this, RESEND_NANOS);
+            }
+        }
+    }
+
+    private boolean hasTimeToResend() {
+        return !ended.isDone() && !permit.token().isRevoked() && caller.nanosLeft() > 2 * RESEND_NANOS;
+    }
+
+    List<String> keys(String family, String start, int limit, Consistency consistency) {
+        return admission.store().keys(family, start, limit, consistency, caller).join();
+    }
+
+    /** For a key that {@link #keys} has found, and of which the caller will be told nothing. */
+    KeyLookup lookUpBeyondScope(String key) {
+        return admission.store().lookUp(key, Consistency.ANY, caller).join();
     }
 
     public AppendResult abandon(String key) {
@@ -263,7 +313,8 @@ public final class Call {
     private RuleList charged(RuleList page) {
         // A call holds one page at a time, so it pays for its largest.
         long bytes = AnswerSize.of(page);
-        if (!AnswerSize.tryCharge(caller.charge(), bytes - largestRulePageBytes)) throw AdmissionControl.overloaded();
+        if (!AnswerSize.tryCharge(caller.charge(), bytes - largestRulePageBytes))
+            throw AdmissionControl.noRoomForAnswer(caller.charge(), bytes - largestRulePageBytes);
         largestRulePageBytes = Math.max(largestRulePageBytes, bytes);
         return page;
     }
@@ -295,7 +346,10 @@ public final class Call {
     public RuleViolations checkRule(Administration admin, Rule rule, String afterTag) {
         Limits.validate(RuleChange.set(rule));
         ScopeCheck.require(permit, rule);
-        return admin.checkRule(rule, afterTag, caller).join();
+        return (permit.readsEverything()
+                        ? admin.checkRule(rule, afterTag, caller)
+                        : admission.store().checkRuleOnCountedTags(rule, afterTag, caller))
+                .join();
     }
 
     public ReadResult read(Read read) {
@@ -309,7 +363,8 @@ public final class Call {
         return answer.handle((result, failure) -> {
             try {
                 if (failure != null) throw AdmissionControl.explain(failure);
-                if (!AnswerSize.tryCharge(charge, AnswerSize.of(result))) throw AdmissionControl.overloaded();
+                long bytes = AnswerSize.of(result);
+                if (!AnswerSize.tryCharge(charge, bytes)) throw AdmissionControl.noRoomForAnswer(charge, bytes);
                 return result;
             } finally {
                 charge.release();
@@ -333,7 +388,7 @@ public final class Call {
 
     /** A count in a stream, which may take longer than the call's timeout. */
     public Matches count(Snapshot snapshot, Selection selection) {
-        beginStreamed(selection);
+        ScopeCheck.require(permit, "query", selection.query());
         try (PagePool.Slot slot = openSlot()) {
             return snapshot.select(selection, slot);
         }
@@ -341,24 +396,19 @@ public final class Call {
 
     /** Hands over all of a selection's events, however many. Returns whether its limit cut it short. */
     public boolean scan(Snapshot snapshot, Selection selection, PageSink sink) {
-        beginStreamed(selection);
+        ScopeCheck.require(permit, "query", selection.query());
         return scanBeyondScope(snapshot, selection, sink);
     }
 
-    private void beginStreamed(Selection selection) {
-        admission.sampler().read(permit.token().name(), List.of(selection));
-        ScopeCheck.require(permit, "query", selection.query());
-    }
-
     /** Whether the log has these very events next after a position. That shows the caller nothing but what it sent. */
-    public boolean holds(Snapshot snapshot, long after, List<Event> events) {
+    boolean holds(Snapshot snapshot, long after, List<Event> events, BiPredicate<Event, Event> areAlike) {
         var same = new AtomicInteger();
         scanBeyondScope(
                 snapshot,
                 Selection.events(Query.ALL).after(Position.of(after)).limit(events.size()),
                 (page, _) -> page.forEach(stored -> {
                     Event sent = events.get((int) (stored.position().value() - after - 1));
-                    if (stored.event().sameAs(sent)) same.incrementAndGet();
+                    if (areAlike.test(stored.event(), sent)) same.incrementAndGet();
                 }));
         return same.get() == events.size();
     }
@@ -493,7 +543,10 @@ public final class Call {
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
-        CompletableFuture<List<AppendResult>> outcome = admission.append(FlatGroup.of(group), permit, caller);
+        FlatGroup flat = FlatGroup.of(group);
+        if (!hasAppended) admission.sampler().append(permit.token().name(), flat);
+        hasAppended = true;
+        CompletableFuture<List<AppendResult>> outcome = admission.append(flat, permit, caller);
         Charge charge = caller.charge().retain();
         return outcome.handle((answers, failure) -> {
             try {
@@ -507,6 +560,7 @@ public final class Call {
 
     /** Moves the request's charge to the share for what stays open. */
     private Charge chargeAsStream(long moreBytes) {
+        admission.requireRoomToStay(permit.token());
         Charge open = streams.tryCharge(caller.charge().bytes() + STREAM_BYTES + moreBytes);
         if (open == null) throw AdmissionControl.overloaded();
         caller.charge().resize(0);

@@ -33,10 +33,13 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     /** A client whose token has been revoked may show its successor on the same connection. */
     private static final long REVOKED_GRACE_SECONDS = 2;
+    /** So many of those outlast a request with the default timeout. */
+    private static final int GRACES_FOR_AN_ANSWER = 3;
 
-    /** @param streams for what stays open, and is apart so that no crowd of subscribers can get an append refused */
-    record Shares(Share requests, Share streams, Share buffers) {
+    /** What stays open is apart from the requests, so that no crowd of idle clients or subscribers can get one refused. */
+    record Shares(Share connections, Share requests, Share streams, Share buffers) {
         void close() {
+            connections.close();
             requests.close();
             streams.close();
             buffers.close();
@@ -53,6 +56,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     private Runnable onRevoked = () -> {};
     private BooleanSupplier awaitsAnswer = () -> false;
+    private BooleanSupplier shortage = () -> false;
     private Charge connection = Charge.NONE;
     private Charge unwritten = Charge.NONE;
     private Charge buffers = Charge.NONE;
@@ -83,7 +87,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
         return hasOwner() || tryHandTo(token, shares);
     }
 
-    /** @param condition whether the node is working on a request, which is answered even if its token is revoked */
+    /** @param condition whether the node is working on a request, which gets some seconds more if its token is revoked */
     public void awaitsAnswerWhile(BooleanSupplier condition) {
         awaitsAnswer = condition;
     }
@@ -101,6 +105,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
         return true;
     }
 
+    /** Whether it should end with its answer, to make way for the next caller. */
+    public boolean areConnectionsScarce() {
+        return shortage.getAsBoolean();
+    }
+
     public Share requests() {
         return shares.requests();
     }
@@ -111,7 +120,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        onRevoked = () -> closeUnlessOwned(context);
+        onRevoked = () -> closeUnlessOwned(context, GRACES_FOR_AN_ANSWER);
     }
 
     @Override
@@ -138,7 +147,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private boolean tryHandTo(TokenState token, Shares itsShares) {
-        Charge room = itsShares.requests().open();
+        Charge room = itsShares.connections().open();
         if (token.isRevoked()
                 || !room.tryGrow(CONNECTION_BYTES + (records == null ? 0 : TLS_BYTES))
                 || !admission.connections().tryOpen(token)) {
@@ -148,6 +157,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
         disown();
         owner = token;
         connection = room;
+        shortage = admission.shortageOf(token);
         token.whenRevoked(onRevoked);
         return true;
     }
@@ -161,13 +171,13 @@ public final class Client extends ChannelInboundHandlerAdapter {
     }
 
     /** From any thread. Otherwise a revoked token would keep its connections for as long as its holder liked. */
-    private void closeUnlessOwned(ChannelHandlerContext context) {
+    private void closeUnlessOwned(ChannelHandlerContext context, int graces) {
         Runnable check = () -> {
             if (context.isRemoved() || hasOwner()) return;
             for (var shown : sharesByToken.entrySet()) {
                 if (tryHandTo(shown.getKey(), shown.getValue())) return;
             }
-            if (awaitsAnswer.getAsBoolean()) closeUnlessOwned(context);
+            if (graces > 1 && awaitsAnswer.getAsBoolean()) closeUnlessOwned(context, graces - 1);
             else context.close();
         };
         try {

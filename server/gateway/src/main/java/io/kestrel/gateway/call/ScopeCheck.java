@@ -15,6 +15,7 @@ import io.kestrel.sequencer.flat.Decoded;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a request that names a type outside its token's scope. Nothing is ever narrowed: that would take a held seat for free. */
 final class ScopeCheck {
@@ -60,15 +61,17 @@ final class ScopeCheck {
                 if (!hasOnly(appendable, group, event))
                     throw notAppendable(permit, "events", group.text(group.type(event, 0)));
             }
-            if (group.followUpLength(member) > 0)
-                require(
-                        permit,
-                        FromWire.followUp(group.bytes(), group.followUpAt(member), group.followUpLength(member)));
+            if (!(followUp(group, member) instanceof FollowUp later)) continue;
+            for (Event event : later.events()) {
+                if (!appendable.contains(event.type())) throw notAppendable(permit, "followUp.events", event.type());
+            }
         }
-        if (!permit.readsEverything()) requireQueries(permit, group);
+        requireQueries(permit, group);
     }
 
-    private static void requireQueries(Permit permit, FlatGroup group) {
+    /** All that an explanation needs, since it appends nothing. */
+    static void requireQueries(Permit permit, FlatGroup group) {
+        if (permit.readsEverything()) return;
         TypeSet readable = permit.scope().reads();
         for (int member = FlatGroup.SHARED; member < group.members(); member++) {
             for (int clause = group.firstClause(member);
@@ -84,15 +87,14 @@ final class ScopeCheck {
                         || !itemsHaveOnly(readable, group, group.returned(limit)))
                     require(permit, Decoded.limit(group, limit));
             }
+            if (followUp(group, member) instanceof FollowUp later && later.unless() instanceof Query unless)
+                require(permit, "followUp.unless", unless);
         }
     }
 
-    private static void require(Permit permit, FollowUp followUp) {
-        for (Event event : followUp.events()) {
-            if (!permit.scope().appends().contains(event.type()))
-                throw notAppendable(permit, "followUp.events", event.type());
-        }
-        if (followUp.unless() instanceof Query unless) require(permit, "followUp.unless", unless);
+    private static @Nullable FollowUp followUp(FlatGroup group, int member) {
+        int length = group.followUpLength(member);
+        return length == 0 ? null : FromWire.followUp(group.bytes(), group.followUpAt(member), length);
     }
 
     private static boolean itemsHaveOnly(TypeSet types, FlatGroup group, int query) {

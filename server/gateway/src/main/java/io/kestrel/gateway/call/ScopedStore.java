@@ -13,10 +13,12 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.DryRun;
 import io.kestrel.sequencer.flat.Decoded;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends and looks keys up for a token that is limited to some types. Keys are global, so only the store's answer shows whose key
@@ -48,15 +51,25 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
 
     CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency) {
         CompletableFuture<KeyLookup> lookup = admission.store().lookUp(key, consistency, caller);
-        if (permit.readsEverything()) return lookup;
-        return lookup.thenCompose(found -> {
-            if (found.committed() instanceof Committed committed)
-                return requireTypes(committed.first(), committed.last(), this::readsOrAppends)
-                        .thenApply(_ -> found);
-            Declined closed = found.declined();
-            return CompletableFuture.completedFuture(
-                    new KeyLookup(found.head(), null, closed == null ? null : closed.withoutBalance()));
-        });
+        return permit.readsEverything() ? lookup : lookup.thenCompose(this::shown);
+    }
+
+    CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds) {
+        ScopeCheck.requireQueries(permit, append);
+        CompletableFuture<DryRun> run = admission.store().dryRun(append, receiptHolds, caller);
+        return permit.readsEverything()
+                ? run
+                : run.thenCompose(found ->
+                        shown(found.key()).thenApply(key -> new DryRun(key, found.timestamp(), found.answer())));
+    }
+
+    private CompletableFuture<KeyLookup> shown(KeyLookup found) {
+        if (found.committed() instanceof Committed committed)
+            return requireTypes(committed.first(), committed.last(), this::readsOrAppends)
+                    .thenApply(_ -> found);
+        Declined closed = found.declined();
+        return CompletableFuture.completedFuture(
+                new KeyLookup(found.head(), null, closed == null ? null : closed.withoutBalance()));
     }
 
     /**
@@ -105,13 +118,53 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
     }
 
     private CompletableFuture<List<AppendResult>> commit(FlatGroup group) {
-        return admission.append(group, caller).thenApply(answers -> {
-            if (permit.readsEverything() || (answers.size() == 1 && answers.getFirst() instanceof Committed))
-                return answers;
+        CompletableFuture<List<AppendResult>> outcome = admission.append(group, caller);
+        if (permit.readsEverything()) return outcome;
+        return outcome.thenCompose(answers -> {
+            if (answers.size() == 1 && answers.getFirst() instanceof Committed) return outcome;
             List<AppendResult> shown = new ArrayList<>(answers.size());
             for (AppendResult answer : answers) shown.add(withoutSecrets(answer, group, shown.size()));
-            return shown;
+            return withoutForeignBalances(shown);
         });
+    }
+
+    private CompletableFuture<List<AppendResult>> withoutForeignBalances(List<AppendResult> answers) {
+        Set<String> rules = new HashSet<>();
+        for (AppendResult answer : answers) {
+            if (ruleOfTheBalanceIn(answer) instanceof String rule) rules.add(rule);
+        }
+        if (rules.isEmpty()) return CompletableFuture.completedFuture(answers);
+        return rulesInScope(rules, Consistency.ANY)
+                .handle((visible, failure) -> answers.stream()
+                        .map(answer -> {
+                            if (!(ruleOfTheBalanceIn(answer) instanceof String rule)) return answer;
+                            // Not Refused, since its key may be closed.
+                            if (failure != null)
+                                return new AppendResult.Unknown(
+                                        "this node cannot give the answer now; send the append again with the same key");
+                            return visible.contains(rule) ? answer : ((Declined) answer).withoutBalance();
+                        })
+                        .toList());
+    }
+
+    private static @Nullable String ruleOfTheBalanceIn(AppendResult answer) {
+        return answer instanceof Declined declined
+                        && declined.reason() instanceof AppendResult.BrokenRule broken
+                        && !broken.tag().equals(Declined.HIDDEN_TAG)
+                ? broken.rule()
+                : null;
+    }
+
+    /** This node may not have a new rule yet, so only a fresh look leaves one out. */
+    private CompletableFuture<Set<String>> rulesInScope(Set<String> names, Consistency consistency) {
+        Predicate<Rule> isInScope = rule -> rule.taken().stream().allMatch(this::readsOrAppends)
+                && rule.returned().stream().allMatch(this::readsOrAppends);
+        return admission
+                .store()
+                .rulesThat(isInScope, names, consistency, caller)
+                .thenCompose(found -> found.equals(names) || consistency.equals(Consistency.FRESH)
+                        ? CompletableFuture.completedFuture(found)
+                        : rulesInScope(names, Consistency.FRESH));
     }
 
     /** An append with another's key must not serve as a look-up of it. */

@@ -2,6 +2,7 @@ package io.kestrel.gateway.call;
 
 import com.google.protobuf.CodedOutputStream;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.KeyLookup;
@@ -13,13 +14,36 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Recognises a retry that has new trace context, and so another {@link ResendKey}. */
+/** Recognises a retry whose trace context is new, missing or added. One serves a node. */
 public final class TracedResend {
-    private TracedResend() {}
+    /** Of those with the same first UUID. More are rare, and only their very own resends are then sure to be known. */
+    private static final int MOST_COMPARED = 16;
+    /** By then every append that got an earlier release's key has had its answer. */
+    private static final long SETTLING_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /**
+     * @param ofWholeRequest the {@link ResendKey} that earlier releases give it
+     * @param asStored the events with what the node adds to them
+     * @param onlyConditional whether it has a condition and no tracking position
+     * @param rest what the request holds beside its events
+     */
+    public record Keyless(
+            String ofWholeRequest,
+            List<Event> events,
+            List<Event> asStored,
+            boolean onlyConditional,
+            Supplier<byte[]> rest) {}
+
+    private volatile OptionalLong upgradeSeenNanos = OptionalLong.empty();
+    private volatile boolean hasEveryEarlierKey;
+
+    TracedResend() {}
 
     /** Without ids, the trace context may be all that tells two rivals apart. */
     private static boolean isPossible(List<Event> events) {
@@ -28,22 +52,53 @@ public final class TracedResend {
 
     /**
      * A key that leaves the trace context out. Earlier releases make the whole request's key, so that one is kept while such a node
-     * may get the resend, or if the log has it.
-     *
-     * @param onlyConditional whether it has a condition and no tracking position
-     * @param rest what the request holds beside its events
+     * may get the resend, or if the log has it for this attempt or another.
      */
-    public static String keyFor(
-            Call call, String ofWholeRequest, List<Event> events, boolean onlyConditional, Supplier<byte[]> rest) {
-        if (!isPossible(events) || isSettled(call, ofWholeRequest)) return ofWholeRequest;
-        // After that fresh read, this node knows of any upgrade under which an earlier attempt committed.
-        if (call.entryFormat() < (onlyConditional ? EntryFormat.EXTENDED_RECORDS : EntryFormat.CHAINED_ENTRIES))
-            return ofWholeRequest;
-        return Objects.requireNonNull(ResendKey.of("untraced", () -> untraced(events, rest.get()), events));
+    String keyFor(Call call, Keyless append) {
+        if (earlierKey(call, append) instanceof String used) return used;
+        // After that read, this node knows of any upgrade under which an earlier attempt committed.
+        int format = call.entryFormat();
+        if (format >= EntryFormat.EXTENDED_RECORDS && upgradeSeenNanos.isEmpty())
+            upgradeSeenNanos = OptionalLong.of(System.nanoTime());
+        boolean isUntracedInFour = isPossible(append.events) && !append.onlyConditional;
+        if (format < (isUntracedInFour ? EntryFormat.CHAINED_ENTRIES : EntryFormat.EXTENDED_RECORDS))
+            return append.ofWholeRequest;
+        return Objects.requireNonNull(
+                ResendKey.of("untraced", () -> untraced(append.events, append.rest.get()), append.events));
+    }
+
+    /** The whole request's key begins with its protocol and its first UUID, whatever the trace. */
+    private @Nullable String earlierKey(Call call, Keyless append) {
+        boolean hasSettled =
+                upgradeSeenNanos.isPresent() && System.nanoTime() - upgradeSeenNanos.getAsLong() > SETTLING_NANOS;
+        String own = append.ofWholeRequest;
+        int idAt = own.indexOf(':') + 1;
+        List<String> alike = call.keys(
+                own.substring(0, idAt),
+                own.substring(idAt, own.lastIndexOf(':') + 1),
+                MOST_COMPARED,
+                hasEveryEarlierKey ? Consistency.ANY : Consistency.FRESH);
+        if (hasSettled) hasEveryEarlierKey = true;
+        if (alike.isEmpty()) return null;
+        if (isSettled(call, own)) return own;
+        return alike.stream()
+                .filter(key -> differsOnlyInItsTrace(call, key, append.asStored))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** If not even the trace differs, the condition did, and this is another request. */
+    private static boolean differsOnlyInItsTrace(Call call, String key, List<Event> events) {
+        if (!(call.lookUpBeyondScope(key).committed() instanceof AppendResult.Committed stored)) return false;
+        long before = stored.first().value() - 1;
+        Snapshot log = call.snapshot(Consistency.atLeast(stored.last()));
+        return stored.last().value() - before == events.size()
+                && call.holds(log, before, events, Event::sameAs)
+                && !call.holds(log, before, events, Event::equals);
     }
 
     private static boolean isSettled(Call call, String key) {
-        KeyLookup known = call.lookUp(key, Consistency.FRESH);
+        KeyLookup known = call.lookUpBeyondScope(key);
         return known.committed() != null || known.declined() != null;
     }
 
@@ -89,6 +144,6 @@ public final class TracedResend {
         long before = breaking.position().value() - index - 1;
         if (index < 0 || before < 0) return null;
 
-        return call.holds(log, before, events) ? Position.of(before + events.size()) : null;
+        return call.holds(log, before, events, Event::sameAs) ? Position.of(before + events.size()) : null;
     }
 }

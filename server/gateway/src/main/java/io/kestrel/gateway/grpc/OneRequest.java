@@ -3,6 +3,7 @@ package io.kestrel.gateway.grpc;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
+import io.kestrel.gateway.access.AuditedArguments;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
@@ -22,7 +23,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A call with one request, and one answer or a stream of them. It waits for its connection's turn like any other request. */
@@ -210,17 +210,13 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
             Q request = bytes.length > AdmissionControl.LARGE_REQUEST_BYTES
                     ? admission.decodeLarge(() -> parse(bytes))
                     : parse(bytes);
-            permit.audited(() -> describe(request), () -> handler.body().answer(request, started, this));
+            permit.audited(
+                    () -> AuditedArguments.of(request), () -> handler.body().answer(request, started, this));
         } catch (RuntimeException e) {
             fail(e);
             return;
         }
         if (handler.blocks()) stream.onLoop(() -> stream.close(GrpcServer.OK));
-    }
-
-    /** A list may repeat a name any number of times, which must not hide the fields after it. */
-    private static String describe(Message request) {
-        return request.toString().lines().distinct().collect(Collectors.joining(" "));
     }
 
     private Q parse(byte[] bytes) {

@@ -109,25 +109,34 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             case ExchangeRequest.Flat(FlatGroup group) -> {
                 lone = group.isLone();
                 members = group.members();
-                yield admission.append(group, permit, caller);
+                yield append(group, permit, caller);
             }
             case ExchangeRequest.Appending appending -> {
                 Group group = appending.group();
                 if (appending.lone()) Limits.validate(group.members().getFirst());
                 else Limits.validate(group);
                 noteMembers(appending);
-                yield admission.append(FlatGroup.of(group), permit, caller);
+                yield append(FlatGroup.of(group), permit, caller);
             }
             case ExchangeRequest.Abandoning(String key) -> {
                 Limits.validateKey(key);
                 Group group = Group.abandoning(key);
                 noteMembers(new ExchangeRequest.Appending(group, true, Set.of()));
-                yield admission.append(FlatGroup.of(group), permit, caller);
+                yield append(FlatGroup.of(group), permit, caller);
             }
-            case ExchangeRequest.Reading(Read read) -> admission.read(read, permit, caller);
+            case ExchangeRequest.Reading(Read read) -> {
+                CompletableFuture<ReadResult> answer = admission.read(read, permit, caller);
+                admission.sampler().read(permit.token().name(), read.selections());
+                yield answer;
+            }
             case ExchangeRequest.LookingUp(String key, Consistency consistency) ->
                 admission.lookUp(key, consistency, permit, caller);
         };
+    }
+
+    private CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
+        admission.sampler().append(permit.token().name(), group);
+        return admission.append(group, permit, caller);
     }
 
     @Override
@@ -149,9 +158,9 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
         } else if (outcome instanceof ReadResult read) {
             answerBytes = AnswerSize.of(read);
             if (AnswerSize.tryCharge(charge, answerBytes)) return;
+            failure = AdmissionControl.noRoomForAnswer(charge, answerBytes);
             answerBytes = 0;
             result = null;
-            failure = AdmissionControl.overloaded();
         }
     }
 

@@ -7,6 +7,8 @@ import io.kestrel.model.Append;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
@@ -34,10 +36,7 @@ final class StoreService {
                         (stream, headers, permit) ->
                                 new Exchange(stream, GrpcHeaders.pinnedHistory(headers), permit, admission, news))
                 .async(StoreGrpc.getAppendMethod(), StoreService::append, StoreService::notAppended)
-                .async(
-                        ReadCodec.READ,
-                        (read, call, out) -> out.when(call.submit(FromWire.read(read)), result -> result),
-                        null)
+                .async(ReadCodec.READ, StoreService::read, null)
                 .async(
                         StoreGrpc.getAbandonMethod(),
                         (request, call, out) ->
@@ -60,6 +59,12 @@ final class StoreService {
             Wire.AppendResult result = ToWire.appendResult(answer);
             return madeKey == null ? result : result.toBuilder().setKey(madeKey).build();
         });
+    }
+
+    private static void read(Wire.Read request, Call call, Service.Out<ReadResult> out) {
+        Read read = FromWire.read(request);
+        out.when(call.submit(read), result -> result);
+        call.countAsRead(read.selections());
     }
 
     private static Wire.AppendResult notAppended(RuntimeException failure) {
@@ -89,6 +94,7 @@ final class StoreService {
         if (selection.mode() == Selection.Mode.NEWEST || selection.mode() == Selection.Mode.SUM)
             throw InvalidRequestException.malformed(
                     "mode", "is " + selection.mode() + ", which has no events to scan; use Read");
+        call.countAsRead(List.of(selection));
         Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
         String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {

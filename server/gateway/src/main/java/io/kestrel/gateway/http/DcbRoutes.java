@@ -35,6 +35,7 @@ final class DcbRoutes {
         Selection everything = Selection.events(request.jsonParameter("query", FromJson::query, Query.ALL));
         call.validate(everything.query());
         Selection selection = request.jsonParameter("options", in -> narrow(everything, in), everything);
+        call.countAsRead(List.of(selection));
         Snapshot snapshot = call.snapshot(Consistency.FRESH);
         response.json(out ->
                 out.array(() -> call.scan(snapshot, selection, (events, _) -> events.forEach(out::event))));
@@ -83,12 +84,12 @@ final class DcbRoutes {
         Limits.validate(append);
         if (!(ResendKey.of("dcb", request::body, append.events()) instanceof String ofWholeRequest)) return null;
         List<Clause> clauses = append.condition().clauses();
-        return TracedResend.keyFor(
-                call,
+        return call.keyFor(new TracedResend.Keyless(
                 ofWholeRequest,
                 append.events(),
+                append.events(),
                 !clauses.isEmpty(),
-                () -> clauses.isEmpty() ? new byte[0] : bytesOf(clauses.getFirst()));
+                () -> clauses.isEmpty() ? new byte[0] : bytesOf(clauses.getFirst())));
     }
 
     /** Keys hold for the life of the log, so this layout never changes. */

@@ -5,23 +5,25 @@ import io.kestrel.gateway.http.Explanation.BalanceCheck;
 import io.kestrel.gateway.http.Explanation.Change;
 import io.kestrel.gateway.http.Explanation.ClauseCheck;
 import io.kestrel.gateway.http.Explanation.DeadlineCheck;
+import io.kestrel.gateway.http.Explanation.ReceiptCheck;
 import io.kestrel.model.Append;
-import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.Selection;
+import io.kestrel.node.api.DryRun;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,8 +34,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Judges an append by reading alone, so it commits nothing and closes no key. Each count is an ordinary read, which waits
- * its turn and ends at the call's deadline.
+ * Has the store judge an append in a dry run, and adds the figures of every check, also of those after the first that fails. Each
+ * count is an ordinary read, which waits its turn and ends at the call's deadline.
  */
 final class Explainer {
     /** How often rules may cover the tags of one append. It bounds the work and memory that the request's size does not. */
@@ -52,36 +54,28 @@ final class Explainer {
     }
 
     static Explanation explain(Append append, Call call) {
-        call.validateQueries(append);
-        KeyLookup key = call.lookUp(append.key(), Consistency.FRESH);
-        var explainer = new Explainer(append, call, key.head());
-        if (key.committed() == null && key.declined() == null) explainer.requireClausesWithinLog();
+        ReceiptCheck receipt =
+                append.extras().ack() instanceof Receipt ack ? new ReceiptCheck(call.isCurrent(ack)) : null;
+        DryRun run = call.dryRun(append, receipt != null && receipt.holds());
+        var explainer = new Explainer(append, call, run.key().head());
+        if (!(run.answer() instanceof AppendResult answer)) throw explainer.beyondHead();
         List<BalanceCheck> balances = new ArrayList<>(explainer.limits());
         balances.addAll(explainer.rules());
-        boolean keyReused = key.committed() instanceof Committed earlier && !explainer.hasSameEventsAs(earlier);
         DeadlineCheck deadline = append.extras().notAfter() instanceof Instant notAfter
-                ? new DeadlineCheck(notAfter, Instant.now())
+                ? new DeadlineCheck(notAfter, run.timestamp())
                 : null;
-        return new Explanation(key, keyReused, explainer.clauses(), deadline, balances);
+        return new Explanation(run.key(), answer, receipt, explainer.clauses(), deadline, balances);
     }
 
-    private void requireClausesWithinLog() {
+    private InvalidRequestException beyondHead() {
         List<Clause> clauses = append.condition().clauses();
-        for (int i = 0; i < clauses.size(); i++) {
-            if (!clauses.get(i).after().isAfter(head)) continue;
-            throw new InvalidRequestException(new Invalid(
-                    Invalid.Kind.BEYOND_HEAD,
-                    "condition[" + i + "].after",
-                    "is %s, but the log ends at %s. Use the head that your read returned."
-                            .formatted(clauses.get(i).after(), head)));
-        }
-    }
-
-    private boolean hasSameEventsAs(Committed earlier) {
-        long before = earlier.first().value() - 1;
-        List<Event> events = append.events();
-        return earlier.last().value() - before == events.size()
-                && call.holds(call.snapshot(Consistency.atLeast(head)), before, events);
+        int first = 0;
+        while (!clauses.get(first).after().isAfter(head)) first++;
+        return new InvalidRequestException(new Invalid(
+                Invalid.Kind.BEYOND_HEAD,
+                "condition[" + first + "].after",
+                "is %s, but the log ends at %s. Use the head that your read returned."
+                        .formatted(clauses.get(first).after(), head)));
     }
 
     private List<ClauseCheck> clauses() {

@@ -14,15 +14,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * How an append would fare as of {@code key.head()}. The store stops at the first check that fails; this has them all.
  *
- * @param keyReused whether the key has committed other events than these
+ * @param verdict the sequencer's
  * @param balances in the order in which the store judges them
  */
 record Explanation(
         KeyLookup key,
-        boolean keyReused,
+        AppendResult verdict,
+        @Nullable ReceiptCheck receipt,
         List<ClauseCheck> clauses,
         @Nullable DeadlineCheck deadline,
         List<BalanceCheck> balances) {
+    record ReceiptCheck(boolean holds) {}
+
     record ClauseCheck(Clause clause, long matches) {
         boolean holds() {
             return matches <= clause.tolerate();
@@ -64,11 +67,14 @@ record Explanation(
     }
 
     String answer() {
-        if (key.committed() != null) return keyReused ? "key_reused" : "duplicate";
-        if (key.declined() != null) return "declined";
-        if (!clauses.stream().allMatch(ClauseCheck::holds)) return "conflict";
-        if (deadline != null && !deadline.holds()) return "declined";
-        return balances.stream().allMatch(BalanceCheck::holds) ? "committed" : "declined";
+        return switch (verdict) {
+            case AppendResult.Committed committed -> committed.duplicate() ? "duplicate" : "committed";
+            case AppendResult.Conflict _ -> "conflict";
+            case AppendResult.Declined _ -> "declined";
+            case AppendResult.Invalid _ -> "key_reused";
+            case AppendResult.Refused _, AppendResult.Unknown _ ->
+                throw new IllegalStateException("no verdict is " + verdict);
+        };
     }
 
     /** No field is at the top that a careless client could take for an append's answer. */
@@ -76,6 +82,7 @@ record Explanation(
         out.object(() -> {
             out.field("wouldBe", answer());
             out.name("key").object(() -> writeKey(key, out));
+            if (receipt != null) out.name("receipt").object(() -> out.field("holds", receipt.holds()));
             out.name("clauses").array(() -> clauses.forEach(check -> write(check, out)));
             if (deadline != null) out.name("deadline").object(() -> write(deadline, out));
             out.name("balances").array(() -> balances.forEach(check -> write(check, out)));

@@ -145,7 +145,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             hasRoom = client.identify(upload.token());
             // One that its token has no room for stays a stranger, since it may never read its refusal.
             if (hasRoom) accessControl.preAuthLimiter().admit(channel);
-        } catch (InvalidRequestException denial) {
+        } catch (InvalidRequestException | UnavailableException denial) {
             if (router.needsNoToken(head)) {
                 upload.identifiedAs(TokenState.ANYONE);
             } else {
@@ -208,7 +208,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
         // Its retry gets a new connection, which a balancer may give to another node.
         boolean eventSource = EventSources.sent(next.head());
-        boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last) && !eventSource;
+        boolean keepOpen = modern
+                && HttpUtil.isKeepAlive(next.head())
+                && !next.equals(last)
+                && !eventSource
+                && !client.areConnectionsScarce();
         var response = new Response(channel, modern, lastWrite -> {
             written = true;
             lastWrite.addListener(_ -> onAnswered(keepOpen));
@@ -221,7 +225,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             Permit permit = new Permit(
                             next.token(),
                             router.grantNeededFor(request),
-                            nameOf(next.head()),
+                            request.method() + " " + request.path(),
                             channel.remoteAddress(),
                             accessControl.audit())
                     .require();

@@ -48,7 +48,7 @@ public final class HttpServer implements AutoCloseable {
         routes.add(OpenApi.route());
         routes.add(ViewRoutes.list(admission.store(), views));
         routes.add(MetricsRoute.of(admission, admin, views));
-        routes.addAll(ProbeRoutes.all(admission.store()));
+        routes.addAll(ProbeRoutes.all(admission.store(), accessControl.tokens()));
         routes.addAll(ConsoleRoutes.all());
         Router router = new Router(routes);
         var open = new AccessControl(

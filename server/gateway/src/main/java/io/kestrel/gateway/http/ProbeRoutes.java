@@ -1,6 +1,7 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.Tokens;
 import io.kestrel.node.api.EventStore;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -15,10 +16,10 @@ final class ProbeRoutes {
 
     private ProbeRoutes() {}
 
-    static List<Route> all(EventStore store) {
+    static List<Route> all(EventStore store, Tokens tokens) {
         return Stream.concat(
                         probe(ALIVE, () -> true),
-                        probe(READY, () -> store.ping().servesEveryCall()))
+                        probe(READY, () -> tokens.areKnown() && store.ping().servesEveryCall()))
                 .toList();
     }
 

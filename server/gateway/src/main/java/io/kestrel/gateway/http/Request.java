@@ -66,11 +66,6 @@ final class Request {
         return body;
     }
 
-    /** For the audit log. */
-    String bodyText() {
-        return new String(body, StandardCharsets.UTF_8);
-    }
-
     private static String utf8(String name, String raw) {
         ByteString bytes = ByteString.copyFrom(raw, StandardCharsets.ISO_8859_1);
         if (!bytes.isValidUtf8()) throw InvalidRequestException.malformed(name, "is not valid UTF-8");

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.access.AuditedArguments;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
@@ -84,7 +85,9 @@ final class Router {
             if (request.hasBody() && !route.takesBody())
                 throw InvalidRequestException.malformed("body", "is not read by a " + route.method() + "; send none");
             call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
-            permit.audited(request::bodyText, () -> route.handler().handle(request, call, response));
+            permit.audited(
+                    () -> AuditedArguments.ofJson(request.body()),
+                    () -> route.handler().handle(request, call, response));
         } catch (RuntimeException e) {
             HttpAnswers.sendFailure(response, e);
         }

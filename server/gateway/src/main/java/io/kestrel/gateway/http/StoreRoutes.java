@@ -103,6 +103,7 @@ final class StoreRoutes {
         List<Selection> selections = read.selections();
         if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
         for (Selection each : selections) call.validate(each.query());
+        call.countAsRead(selections);
         Consistency consistency = read.reach().single();
         if (consistency == null
                 || selections.stream().anyMatch(each -> each.mode().returnsEvents())) {

@@ -55,12 +55,12 @@ final class UmaAppend {
         String asSent = ResendKey.of("umadb", request::toByteArray, events);
         if (asSent == null) return Keys.next();
         String ofWholeRequest = ignoringOrderOfMetadata(request, asSent);
-        return TracedResend.keyFor(
-                call,
+        return call.keyFor(new TracedResend.Keyless(
                 ofWholeRequest,
                 events,
+                tracking == null ? events : tracking.stamp(events),
                 condition != null && tracking == null,
-                () -> request.toBuilder().clearEvents().build().toByteArray());
+                () -> request.toBuilder().clearEvents().build().toByteArray()));
     }
 
     private String ignoringOrderOfMetadata(Uma.AppendRequest request, String asSent) {

@@ -61,6 +61,8 @@ public final class UmaService {
 
     private static void read(Uma.ReadRequest request, Call call, Consumer<Uma.ReadResponse> out) {
         var read = UmaRead.of(request);
+        call.validate(read.selection().query());
+        call.countAsRead(List.of(read.selection()));
         var view = new UmaView(call);
         long sent = view.scan(
                 read.selection(),

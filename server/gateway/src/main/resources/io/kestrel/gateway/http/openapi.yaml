@@ -681,6 +681,7 @@ components:
         taken: {$ref: "#/components/schemas/Query"}
         returned: {$ref: "#/components/schemas/Query"}
         atMost: {type: integer, format: int64, minimum: 0}
+        sum: {type: boolean, description: Sums amounts in place of counting events. Every item must then name one and the same tag.}
     Receipts: {type: array, maxItems: 10000, items: {type: string}}
     Consumer:
       type: object
@@ -697,7 +698,6 @@ components:
         lagEvents: {type: integer, format: int64, readOnly: true, description: How many matching events are left.}
         lagMillis: {type: integer, format: int64, readOnly: true, description: The age of the oldest of those.}
         parked: {type: integer, format: int64, readOnly: true}
-        sum: {type: boolean, description: Sums amounts in place of counting events. Every item must then name one and the same tag.}
     RuleName: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$"}
     Rule:
       description: A limit that the store applies to every append. Each tag that it covers has a balance of its own.
@@ -779,6 +779,7 @@ components:
             first: {$ref: "#/components/schemas/Position"}
             last: {$ref: "#/components/schemas/Position"}
             declined: {$ref: "#/components/schemas/Declined"}
+        receipt: {type: object, description: For an append with `ack`., required: [holds], properties: {holds: {type: boolean}}}
         clauses:
           description: One for each clause of the condition.
           type: array

@@ -2,6 +2,7 @@ package io.kestrel.gateway.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,8 +36,16 @@ class AuditLogTest {
     void noPaddingHidesAnAdminsArguments() {
         var permit = new Permit(TokenState.ANYONE, Grant.ADMIN, "POST /v1/admin/add-voter", null, audit);
         for (String padding : List.of(" \n".repeat(1 << 20), "\"peer\":\"" + "\\\"".repeat(1 << 20) + "\",")) {
-            audit.adminCall(permit, "{" + padding + "\"id\":\"n3\"}");
+            audit.adminCall(
+                    permit,
+                    AuditedArguments.ofJson(("{" + padding + "\"id\":\"n3\"}").getBytes(StandardCharsets.UTF_8)));
             assertThat(lines.getLast()).endsWith("\"id\":\"n3\"}").hasSizeLessThan(10_000);
         }
+    }
+
+    @Test
+    void aMalformedBodyIsLoggedAsFarAsItCanBeRead() {
+        assertThat(AuditedArguments.ofJson("{\"id\":\"n3\",\n oops".getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo("{\"id\":\"n3\"... (malformed or too large)");
     }
 }

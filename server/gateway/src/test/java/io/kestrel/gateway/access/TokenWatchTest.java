@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.StartupException;
+import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,5 +34,25 @@ class TokenWatchTest {
         assertThatThrownBy(() -> new TokenWatch(file))
                 .isInstanceOf(StartupException.class)
                 .hasMessageContaining("lines [1]");
+    }
+
+    @Test
+    void aFileThatStaysUnreadableMayHaveRevokedAnyToken(@TempDir Path dir) throws IOException {
+        Path file = Files.write(dir.resolve("tokens"), List.of(GOOD));
+        try (var watch = new TokenWatch(file)) {
+            TokenState shop = watch.tokens().identify("Bearer good");
+            Files.delete(file);
+            for (int i = 0; i < 8; i++) watch.look();
+            assertThat(shop.isRevoked()).isFalse();
+
+            for (int i = 0; i < 40; i++) watch.look();
+            assertThat(shop.isRevoked()).isTrue();
+            assertThatThrownBy(() -> watch.tokens().identify("Bearer good")).isInstanceOf(UnavailableException.class);
+
+            Files.write(file, List.of(GOOD));
+            watch.look();
+            watch.look();
+            assertThat(watch.tokens().identify("Bearer good").isRevoked()).isFalse();
+        }
     }
 }

@@ -10,6 +10,8 @@ import io.kestrel.gateway.access.SiteCheck;
 import io.kestrel.gateway.access.TestTokens;
 import io.kestrel.gateway.access.Tokens;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Position;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -41,8 +43,16 @@ class ConnectionOwnerTest {
     private final Route slow = Route.get(
                     "/slow", (_, _, response) -> response.when(work, _ -> response.empty(HttpResponseStatus.OK)))
             .nonBlocking();
-    private final Router router = new Router(
-            Stream.concat(ProbeRoutes.all(store).stream(), Stream.of(slow)).toList());
+    private final Route far = Route.get(
+                    "/far",
+                    (_, call, response) -> response.when(
+                            call.permit().stillHoldsFor(Consistency.atLeast(Position.END), work),
+                            _ -> {},
+                            failure -> HttpAnswers.sendFailure(response, failure)))
+            .nonBlocking();
+    private final Router router =
+            new Router(Stream.concat(ProbeRoutes.all(store, tokens).stream(), Stream.of(slow, far))
+                    .toList());
 
     ConnectionOwnerTest() {
         TestTokens.accept(tokens, "old", "new");
@@ -92,12 +102,34 @@ class ConnectionOwnerTest {
         EmbeddedChannel waiting = connect();
         send(waiting, "GET /slow?timeoutMillis=600000 HTTP/1.1\r\nAuthorization: Bearer old\r\n\r\n");
         TestTokens.accept(tokens, "new");
-        assertThat(isOpenAMinuteLater(waiting)).isTrue();
+        assertThat(isOpenAfter(AdmissionControl.DEFAULT_TIMEOUT.toSeconds(), waiting))
+                .isTrue();
 
         work.complete(null);
         assertThat(isOpenAMinuteLater(waiting)).isFalse();
         assertThat(waiting.<ByteBuf>readOutbound().toString(StandardCharsets.US_ASCII))
                 .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void butItKeepsTheConnectionForSecondsOnly() {
+        EmbeddedChannel waiting = connect();
+        send(waiting, "GET /slow?timeoutMillis=600000 HTTP/1.1\r\nAuthorization: Bearer old\r\n\r\n");
+        TestTokens.accept(tokens, "new");
+
+        assertThat(isOpenAfter(10, waiting)).isFalse();
+    }
+
+    @Test
+    void aWaitForAPositionEndsWithItsTokenAlsoOnAnothersConnection() {
+        EmbeddedChannel waiting = connect();
+        send(waiting, PROBE.formatted("new") + "GET /far HTTP/1.1\r\nAuthorization: Bearer old\r\n\r\n");
+        TestTokens.accept(tokens, "new");
+        waiting.runPendingTasks();
+
+        assertThat(waiting.outboundMessages())
+                .anyMatch(sent ->
+                        ((ByteBuf) sent).toString(StandardCharsets.US_ASCII).startsWith("HTTP/1.1 503"));
     }
 
     private EmbeddedChannel connect() {
@@ -120,7 +152,11 @@ class ConnectionOwnerTest {
     }
 
     private static boolean isOpenAMinuteLater(EmbeddedChannel channel) {
-        for (int second = 0; second < 60; second++) {
+        return isOpenAfter(60, channel);
+    }
+
+    private static boolean isOpenAfter(long seconds, EmbeddedChannel channel) {
+        for (long second = 0; second < seconds; second++) {
             channel.advanceTimeBy(1, TimeUnit.SECONDS);
             channel.runPendingTasks();
         }

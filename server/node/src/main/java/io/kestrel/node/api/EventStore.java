@@ -56,10 +56,8 @@ public interface EventStore {
     CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller);
 
     /** Some of the used keys that begin with {@code family + start}, where the family is one of a few constants. */
-    default CompletableFuture<List<String>> keys(
-            String family, String start, int limit, Consistency consistency, Caller caller) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<List<String>> keys(
+            String family, String start, int limit, Consistency consistency, Caller caller);
 
     /** The rules whose names come after {@code afterName}, as many as fit in one answer. */
     CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller);
@@ -69,20 +67,14 @@ public interface EventStore {
             Set<String> tags, int mostCoverings, Consistency consistency, Caller caller);
 
     /** Those of the names whose rules are in force, and pass the test. */
-    default CompletableFuture<Set<String>> rulesThat(
-            Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<Set<String>> rulesThat(
+            Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller);
 
     /** As {@link Administration#checkRule}, but it neither counts nor names a tag that has no event of the rule's types. */
-    default CompletableFuture<RuleViolations> checkRuleOnCountedTags(Rule rule, String afterTag, Caller caller) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<RuleViolations> checkRuleOnCountedTags(Rule rule, String afterTag, Caller caller);
 
     /** Judges one append as of a fresh head, and changes nothing. */
-    default CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller);
 
     /** Completes once this node has reached {@code after}. The caller's deadline bounds only that wait. */
     CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller);

@@ -1,9 +1,11 @@
 // The card of consumers, with the oldest parked messages of each. It appears once there is one.
 
 import { call, repeat } from "./api.js";
-import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
+import { byId, cell, element, figure, numberCell, redraw, visibly } from "./dom.js";
 
 const PARKED_SHOWN = 3;
+/** A message that is replayed and parked again has a new error, and changes no figure. */
+const LIST_AGAIN_MILLIS = 6000;
 
 /** By consumer: its oldest parked messages, and its state when they were listed. */
 const listed = new Map();
@@ -30,7 +32,7 @@ export function startConsumers(latestStatus) {
 
 /** This needs a leader, so the last list stays on show through an election. */
 async function listParked({ name, position, parked }) {
-  const state = `${position} ${parked}`;
+  const state = `${position} ${parked} ${Math.floor(Date.now() / LIST_AGAIN_MILLIS)}`;
   if (!parked) return listed.delete(name);
   if (listed.get(name)?.state === state) return;
   const found = await call(`v1/consumers/${encodeURIComponent(name)}/parked`).catch(() => null);
@@ -45,5 +47,5 @@ function row({ name, position, lagEvents, lagMillis, parked }) {
     numberCell(lagEvents),
     element("td", { class: "number" }, figure(lagMillis / 1000)),
     numberCell(parked),
-    cell(...oldest.map(message => element("div", { class: "bad" }, `${message.position}: ${message.error}`))));
+    cell(...oldest.map(message => element("div", { class: "bad" }, `${message.position}: `, visibly(message.error)))));
 }

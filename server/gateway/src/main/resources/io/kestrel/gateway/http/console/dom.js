@@ -3,6 +3,9 @@
 /** What leaves no mark or passes for a space, and the spaces that a page would drop. */
 const INVISIBLE = /([\p{C}\p{Default_Ignorable_Code_Point}\u2800]|[^\S ]|(?<=^| ) | $)/u;
 const INVISIBLE_OR_ACCENT = new RegExp(`(\\p{M}|${INVISIBLE.source.slice(1)}`, "u");
+const INVISIBLE_IN_TEXT = /((?![\t\n\r ])[\p{C}\p{Default_Ignorable_Code_Point}\u2800\s])/u;
+/** Each mark is an element, and a megabyte of them would stall the page. */
+const MOST_MARKS = 2000;
 
 export const byId = id => document.getElementById(id);
 
@@ -22,10 +25,17 @@ export const numberCell = value => element("td", { class: "number" }, value == n
 export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Names are compared byte for byte, so two that differ must not look the same. Such characters become their code points. */
-export function exactly(name) {
+export const exactly = name => marked(name.split(name === name.normalize() ? INVISIBLE : INVISIBLE_OR_ACCENT));
+
+/** The same for data and errors, whose lines, tabs and spaces are their layout. */
+export const visibly = text => marked(text.split(INVISIBLE_IN_TEXT));
+
+/** Every second part is a character to mark. */
+function marked(parts) {
   const codePoint = character => `U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}`;
-  const parts = name.split(name === name.normalize() ? INVISIBLE : INVISIBLE_OR_ACCENT);
-  return element("bdi", {}, ...parts.map((part, i) => (i % 2 ? element("span", { class: "code-point" }, codePoint(part)) : part)));
+  const texts = parts.map((part, i) => (i % 2 ? codePoint(part) : part));
+  const rest = texts.splice(2 * MOST_MARKS).join("");
+  return element("bdi", {}, ...texts.map((text, i) => (i % 2 ? element("span", { class: "code-point" }, text) : text)), rest);
 }
 
 export function isSelected(node) {

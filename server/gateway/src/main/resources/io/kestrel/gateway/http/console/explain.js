@@ -60,7 +60,7 @@ const code = text => element("code", {}, exactly(text));
 
 async function explain(text) {
   const answer = await call("v1/explain", text);
-  const { wouldBe, key, clauses, deadline, balances, head } = answer;
+  const { wouldBe, key, receipt, clauses, deadline, balances, head } = answer;
   const append = JSON.parse(text.trim());
   const [verdict, tone] = VERDICTS[wouldBe];
   const keyIsUsed = key.committed || key.declined;
@@ -70,6 +70,7 @@ async function explain(text) {
     element("p", {}, ...reason(answer)),
     quiet(`As of position ${whole(head)}. The store checks in the order below, and names the first that fails.`),
     ...(append.key ? [element("h2", {}, "Key"), keyCheck(append.key, answer)] : []),
+    ...section("Receipt", receipt ? [check(receipt.holds, code(append.ack.receipt), quiet(`It is from the consumer ${append.ack.consumer}.`))] : []),
     ...section("Condition", await clauseChecks(clauses, append.condition, head)),
     ...section("Deadline", deadline ? [check(deadline.holds, code(deadline.notAfter), quiet(`It is ${deadline.now} on this node.`))] : []),
     ...section("Limits", balances.filter(each => !each.rule).map(each => balanceCheck(each, append.limits[each.limit]))),
@@ -77,10 +78,11 @@ async function explain(text) {
   ];
 }
 
-function reason({ wouldBe, key, clauses, deadline, balances }) {
+function reason({ wouldBe, key, receipt, clauses, deadline, balances }) {
   if (wouldBe === "duplicate") return ["Sending it again would give the same positions, and append nothing."];
-  if (wouldBe === "key_reused") return ["Its key has committed other events."];
+  if (wouldBe === "key_reused") return ["Its key has committed other events, or another follow-up."];
   if (key.declined) return ["Its key is closed."];
+  if (receipt && !receipt.holds) return ["Its receipt has ended."];
   if (wouldBe === "conflict") return [`Committed events break clause ${clauses.findIndex(clause => !clause.holds)}.`];
   if (deadline && !deadline.holds) return ["Its deadline has passed."];
   const broken = balances.find(balance => !balance.holds);

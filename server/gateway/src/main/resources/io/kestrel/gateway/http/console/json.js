@@ -1,7 +1,7 @@
 // Lays out and colours JSON from its own text. Parsing it and printing it again would round long numbers, reorder names
 // and drop repeated ones, and so show something that is not in the log.
 
-import { element } from "./dom.js";
+import { element, visibly } from "./dom.js";
 
 const LONGEST_CHARACTERS = 100_000;
 const DEEPEST_INDENT = 16;
@@ -23,7 +23,7 @@ export function jsonNodes(text) {
       nodes.append(opens(tokens[i - 1]) ? token : newLine() + token);
     } else if (token === ",") nodes.append(token + newLine());
     else if (token === ":") nodes.append(": ");
-    else nodes.append(element("span", { class: kindOf(token, tokens[i + 1]) }, token));
+    else nodes.append(element("span", { class: kindOf(token, tokens[i + 1]) }, visibly(token)));
   });
   return nodes;
 }

@@ -1,6 +1,6 @@
 // A table of events.
 
-import { cell, element, exactly, labelCells } from "./dom.js";
+import { cell, element, exactly, labelCells, visibly } from "./dom.js";
 import { jsonNodes } from "./json.js";
 import { chip, positionLink } from "./links.js";
 
@@ -30,9 +30,12 @@ export const amountOf = ({ amounts = {} }, tag) => (Object.hasOwn(amounts, tag) 
 
 const amount = value => (value === undefined ? [] : [element("b", { class: "amount" }, `${value.toLocaleString("en-US")} `)]);
 
+/** Without half a character at its end, which would be marked. */
+const startOf = text => text.slice(0, PREVIEW_CHARACTERS).replace(/\p{Cs}$/u, "");
+
 function contents(event, opened) {
   const text = event.data ?? `base64: ${event.dataBase64}`;
-  const details = element("details", {}, element("summary", {}, text.slice(0, PREVIEW_CHARACTERS) || "no data"));
+  const details = element("details", {}, element("summary", {}, visibly(startOf(text) || "no data")));
   details.open = opened.has(event.position);
   details.ontoggle = () => {
     if (details.open) opened.add(event.position);
@@ -48,7 +51,7 @@ function unfolded({ id, writer, metadata = {} }, text) {
     ...Object.entries(metadata).map(([name, value]) => [`metadata.${name}`, value]),
   ];
   return [
-    element("pre", text ? {} : { hidden: "" }, jsonNodes(text) ?? text),
+    element("pre", text ? {} : { hidden: "" }, jsonNodes(text) ?? visibly(text)),
     element("dl", {}, ...facts.flatMap(([name, value]) => [element("dt", {}, exactly(name)), element("dd", {}, exactly(value))])),
   ];
 }

@@ -1,7 +1,7 @@
 // The cards of the busiest tokens and tags. The nodes sample their calls only while somebody asks.
 
 import { call, repeat } from "./api.js";
-import { byId, cell, element, numberCell } from "./dom.js";
+import { byId, cell, element, numberCell, redraw } from "./dom.js";
 import { chip } from "./links.js";
 
 const ROWS_SHOWN = 8;
@@ -24,5 +24,5 @@ export function startTop() {
 
 function show(id, ifNone, rows) {
   const shown = rows.length ? rows.slice(0, ROWS_SHOWN) : [[element("td", { class: "quiet", colspan: 3 }, ifNone)]];
-  byId(id).replaceChildren(...shown.map(cells => element("tr", {}, ...cells)));
+  redraw(byId(id), ...shown.map(cells => element("tr", {}, ...cells)));
 }

@@ -1,7 +1,7 @@
 // The card of read views, as their applications report them to this node. It appears once there is one.
 
 import { call, repeat } from "./api.js";
-import { byId, cell, element, figure, numberCell, redraw } from "./dom.js";
+import { byId, cell, element, figure, numberCell, redraw, visibly } from "./dom.js";
 
 const TONES = { live: "good", building: "blue", stopped: "bad", silent: "bad" };
 
@@ -37,5 +37,5 @@ function row({ name, version, state, position, lagEvents, lagSeconds, instances,
     element("td", { class: "number" }, figure(lagSeconds)),
     numberCell(silent ? null : instances),
     numberCell(parked),
-    cell(element("span", { class: TONES[state] }, state), " ", element("span", { class: "quiet" }, remark)));
+    cell(element("span", { class: TONES[state] }, state), " ", element("span", { class: "quiet" }, visibly(remark ?? ""))));
 }

@@ -1,0 +1,74 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.KestrelClient;
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.client.decision.Verdict;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import java.net.http.HttpResponse;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a token with limited types is told, where the answer rests on other types too. */
+class ScopeLeaksTest extends SecureProcessTest {
+    @Test
+    void aCheckOfARuleCountsAndQuotesOnlyTheTagsOfItsTypes() {
+        String secret = startWithAMailer();
+        for (int append = 0; append < 60; append++) {
+            String prefix = "card:4111-" + append + "-";
+            committed(client().append(Append.of(IntStream.range(0, 1000)
+                    .mapToObj(i -> Event.of("Paid", prefix + i))
+                    .toList())));
+        }
+        committed(client().append(Append.of(Event.of("MailSent", "card:9"))));
+
+        String answer = https(
+                        "POST /v1/admin/check-rule?timeoutMillis=60000",
+                        secret,
+                        "{\"tagPrefix\":\"card:\",\"taken\":[\"MailSent\"],\"atMost\":0}",
+                        HttpResponse.BodyHandlers.ofString())
+                .body();
+
+        assertThat(answer).contains("card:9", "\"checked\":1,").doesNotContain("card:4111");
+    }
+
+    @Test
+    void aDeclinedShowsNoBalanceOfOtherTypes() {
+        String secret = startWithAMailer();
+        client().admin().setRule(Rule.onPrefix("contacts", "fan:", 2, "MailSent", "DebtChased"));
+        committed(client().append(Append.of(Event.of("DebtChased", "fan:ada"), Event.of("DebtChased", "fan:ada"))));
+        KestrelClient mailer = clientWith(() -> secret);
+        Append mail = Append.of(Event.of("MailSent", "fan:ada"));
+
+        for (Append sent : new Append[] {mail, mail.withKey("mail"), mail.withKey("mail")})
+            assertThat(((AppendResult.Declined) mailer.append(sent)).reason())
+                    .isEqualTo(new AppendResult.BrokenRule("contacts", AppendResult.Declined.HIDDEN_TAG, 0, 2));
+    }
+
+    @Test
+    void aDecisionCanBeRepeatedByAnotherTokenThatOnlyAppendsItsEvents() {
+        String first = startWithAMailer();
+        String successor = addToken("successor", "append", "--append-types", "Mail*", "--read-types", "MailSent");
+        Fact<Long> sent = Fact.count(Query.ofTypes("MailSent"));
+        Decision<String> next = Decision.given(sent)
+                .<String>then(
+                        facts -> Verdict.append(Event.of("MailSent"), Event.of("MailNumbered", "n:" + facts.get(sent))))
+                .withKey("mail");
+        assertThat(clientWith(() -> first).decide(next)).isInstanceOf(Outcome.Accepted.class);
+
+        assertThat(clientWith(() -> successor).decide(next)).isInstanceOf(Outcome.Accepted.class);
+        assertThat(client().count(Query.ALL)).isEqualTo(2);
+    }
+
+    private String startWithAMailer() {
+        startSecure(1);
+        return addToken("mailer", "rules", "--append-types", "Mail*", "--read-types", "MailSent");
+    }
+}
