@@ -521,7 +521,7 @@ class Requests(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ..., history: _Optional[str] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "timeout_millis", "append", "group", "read", "look_up", "abandon")
+    __slots__ = ("id", "timeout_millis", "append", "group", "read", "look_up", "abandon", "order")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MILLIS_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
@@ -529,6 +529,7 @@ class Request(_message.Message):
     READ_FIELD_NUMBER: _ClassVar[int]
     LOOK_UP_FIELD_NUMBER: _ClassVar[int]
     ABANDON_FIELD_NUMBER: _ClassVar[int]
+    ORDER_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout_millis: int
     append: Append
@@ -536,23 +537,26 @@ class Request(_message.Message):
     read: Read
     look_up: LookUp
     abandon: Abandon
-    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., group: _Optional[_Union[Group, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., abandon: _Optional[_Union[Abandon, _Mapping]] = ...) -> None: ...
+    order: bytes
+    def __init__(self, id: _Optional[int] = ..., timeout_millis: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., group: _Optional[_Union[Group, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., abandon: _Optional[_Union[Abandon, _Mapping]] = ..., order: _Optional[bytes] = ...) -> None: ...
 
 class Replies(_message.Message):
-    __slots__ = ("replies", "history", "leader", "pong", "members_changed", "applied_term")
+    __slots__ = ("replies", "history", "leader", "pong", "members_changed", "keeps_order", "applied_term")
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_CHANGED_FIELD_NUMBER: _ClassVar[int]
+    KEEPS_ORDER_FIELD_NUMBER: _ClassVar[int]
     APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     history: str
     leader: Leader
     pong: Pong
     members_changed: bool
+    keeps_order: bool
     applied_term: int
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., history: _Optional[str] = ..., leader: _Optional[_Union[Leader, _Mapping]] = ..., pong: _Optional[_Union[Pong, _Mapping]] = ..., members_changed: bool = ..., applied_term: _Optional[int] = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., history: _Optional[str] = ..., leader: _Optional[_Union[Leader, _Mapping]] = ..., pong: _Optional[_Union[Pong, _Mapping]] = ..., members_changed: bool = ..., keeps_order: bool = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class Pong(_message.Message):
     __slots__ = ("ready", "is_leader", "term")

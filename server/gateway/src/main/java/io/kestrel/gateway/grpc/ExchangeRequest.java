@@ -4,19 +4,22 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Read;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request of an Exchange stream. Its limits have not been checked yet.
  *
  * @param timeoutMillis 0 for the default
  */
-record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
+record ExchangeRequest(
+        long id, long timeoutMillis, Ask ask, @Nullable CallOrder order) {
     sealed interface Ask {
         default boolean writes() {
             return this instanceof Flat || this instanceof Appending || this instanceof Abandoning;
@@ -40,7 +43,11 @@ record ExchangeRequest(long id, long timeoutMillis, Ask ask) {
 
     static ExchangeRequest of(Wire.Request wire) {
         FromWire.requireKnownFields(wire);
-        return new ExchangeRequest(wire.getId(), Integer.toUnsignedLong(wire.getTimeoutMillis()), askOf(wire));
+        return new ExchangeRequest(
+                wire.getId(),
+                Integer.toUnsignedLong(wire.getTimeoutMillis()),
+                askOf(wire),
+                wire.getOrder().isEmpty() ? null : new CallOrder(wire.getOrder()));
     }
 
     private static Ask askOf(Wire.Request wire) {

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.grpc;
 
+import com.google.protobuf.ByteString;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.RequestSize;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -70,6 +71,12 @@ final class PlainFields {
         long number = number();
         if (number > most) throw new Unusual();
         return number;
+    }
+
+    ByteString bytes() {
+        int length = length();
+        at += length;
+        return ByteString.copyFrom(bytes, at - length, length);
     }
 
     /** A type or a tag. */

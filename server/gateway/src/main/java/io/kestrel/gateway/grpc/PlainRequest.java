@@ -9,6 +9,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -67,6 +68,7 @@ final class PlainRequest {
         long id = 0;
         long timeoutMillis = 0;
         ExchangeRequest.Ask ask = null;
+        CallOrder order = null;
         for (int field = in.next(); field != 0; field = in.next()) {
             switch (field) {
                 case Wire.Request.ID_FIELD_NUMBER -> id = in.number();
@@ -74,11 +76,12 @@ final class PlainRequest {
                 case Wire.Request.APPEND_FIELD_NUMBER -> ask = once(ask, new ExchangeRequest.Flat(in.group(true)));
                 case Wire.Request.GROUP_FIELD_NUMBER -> ask = once(ask, new ExchangeRequest.Flat(in.group(false)));
                 case Wire.Request.READ_FIELD_NUMBER -> ask = once(ask, new ExchangeRequest.Reading(read()));
+                case Wire.Request.ORDER_FIELD_NUMBER -> order = new CallOrder(in.bytes());
                 default -> throw new Unusual();
             }
         }
         if (ask == null) throw new Unusual();
-        return new ExchangeRequest(id, timeoutMillis, ask);
+        return new ExchangeRequest(id, timeoutMillis, ask, order);
     }
 
     private Read read() {

@@ -191,7 +191,7 @@ class ProtobufFuzzTest {
     private static ExchangeRequest inTheModel(ExchangeRequest request) {
         if (!(request.ask() instanceof ExchangeRequest.Flat(FlatGroup flat))) return request;
         var ask = new ExchangeRequest.Appending(MemoryStore.decode(flat), flat.isLone(), Set.of());
-        return new ExchangeRequest(request.id(), request.timeoutMillis(), ask);
+        return new ExchangeRequest(request.id(), request.timeoutMillis(), ask, request.order());
     }
 
     @Test

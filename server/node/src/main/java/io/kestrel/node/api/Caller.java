@@ -1,7 +1,9 @@
 package io.kestrel.node.api;
 
 import io.kestrel.node.admission.Charge;
+import io.kestrel.protocol.CallOrder;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who is asking, and for how long.
@@ -11,10 +13,20 @@ import java.time.Duration;
  * @param charge for the request's memory. The caller holds it until the answer; a queue that may hold the request for longer
  *     retains it.
  * @param writer the name of its token, which the log keeps with each event that it appends. It may be empty.
+ * @param order of its append among others of the same client
  */
-public record Caller(long client, long deadlineNanos, Charge charge, String writer) {
+public record Caller(
+        long client,
+        long deadlineNanos,
+        Charge charge,
+        String writer,
+        @Nullable CallOrder order) {
     /** A client's number has its connection in these bits, and its token in the others. */
     public static final long CONNECTION_MASK = (1L << 40) - 1;
+
+    public Caller(long client, long deadlineNanos, Charge charge, String writer) {
+        this(client, deadlineNanos, charge, writer, null);
+    }
 
     public Caller(long client, long deadlineNanos, Charge charge) {
         this(client, deadlineNanos, charge, "");
@@ -39,12 +51,13 @@ public record Caller(long client, long deadlineNanos, Charge charge, String writ
     }
 
     public Caller holding(Charge newCharge) {
-        return new Caller(client, deadlineNanos, newCharge, writer);
+        return new Caller(client, deadlineNanos, newCharge, writer, order);
     }
 
     /** For a step that the call can do without. It leaves the other steps at least half of the time. */
     public Caller forAtMost(Duration limit) {
-        return new Caller(client, System.nanoTime() + Math.min(limit.toNanos(), nanosLeft() / 2), charge, writer);
+        return new Caller(
+                client, System.nanoTime() + Math.min(limit.toNanos(), nanosLeft() / 2), charge, writer, order);
     }
 
     public long nanosLeft() {
