@@ -78,7 +78,8 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
                             client,
                             arrivalNanos + timeoutNanos(request),
                             charge,
-                            permit.token().name()));
+                            permit.token().name(),
+                            request.order()));
             isAppend = appends;
         } catch (RuntimeException e) {
             id = bytes.id();
