@@ -9,10 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
+import org.springframework.beans.BeanUtils;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.BeanFactoryAware;
 import org.springframework.context.SmartLifecycle;
@@ -31,7 +32,7 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     private final Supplier<DataSource> database;
     private volatile List<RunningView> running = List.of();
     private volatile boolean started;
-    private volatile @Nullable BeanFactory beans;
+    private volatile BiFunction<View, DataSource, View> joiningJpa = (view, source) -> view;
 
     /** For a bean of your own, which chooses the views that this process runs, or their database. */
     public KestrelViews(KestrelClient client, List<View> views, DataSource database) {
@@ -86,14 +87,17 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     }
 
     private View joining(View view, DataSource source) {
-        View joined = HAS_SPRING_JDBC ? SpringTransactions.joining(view, source) : view;
-        BeanFactory application = beans;
-        return HAS_JPA && application != null ? JpaTransactions.joining(joined, source, application) : joined;
+        return joiningJpa.apply(HAS_SPRING_JDBC ? SpringTransactions.joining(view, source) : view, source);
     }
 
     @Override
-    public void setBeanFactory(BeanFactory factory) {
-        beans = factory;
+    @SuppressWarnings("unchecked")
+    public void setBeanFactory(BeanFactory beans) {
+        if (!HAS_JPA) return;
+        Class<?> jpa = ClassUtils.resolveClassName(
+                "io.kestrel.spring.jpa.JpaTransactions", KestrelViews.class.getClassLoader());
+        joiningJpa = (BiFunction<View, DataSource, View>)
+                BeanUtils.instantiateClass(BeanUtils.getResolvableConstructor(jpa), beans);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.kestrel.spring;
+package io.kestrel.spring.jpa;
 
 import io.kestrel.views.View;
 import jakarta.persistence.EntityManager;
@@ -7,6 +7,7 @@ import jakarta.persistence.EntityTransaction;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.function.BiFunction;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanFactory;
@@ -20,10 +21,15 @@ import org.springframework.util.ReflectionUtils;
  * With JPA on the class path, its manager runs every transactional method. That joins only a transaction with an entity manager,
  * so a view's handler gets one. What is done through JPA itself has a transaction of its own, which ends with the handler.
  */
-final class JpaTransactions {
-    private JpaTransactions() {}
+public final class JpaTransactions implements BiFunction<View, DataSource, View> {
+    private final BeanFactory beans;
 
-    static View joining(View view, DataSource database, BeanFactory beans) {
+    public JpaTransactions(BeanFactory beans) {
+        this.beans = beans;
+    }
+
+    @Override
+    public View apply(View view, DataSource database) {
         View joined = view;
         for (PlatformTransactionManager manager : beans.getBeanProvider(PlatformTransactionManager.class)) {
             if (!(manager instanceof JpaTransactionManager jpa) || !database.equals(jpa.getDataSource())) continue;
@@ -62,7 +68,7 @@ final class JpaTransactions {
 
     /** So that a handler which does not use JPA takes no second connection. */
     private static final class OpenedOnUse implements InvocationHandler, AutoCloseable {
-        /** Spring then marks a failure on the view's connection alone, where {@link SpringTransactions} finds it. */
+        /** Spring then marks a failure on the view's connection alone, which fails the handler. */
         private static final EntityTransaction INACTIVE = proxy(EntityTransaction.class, (proxy, method, arguments) -> {
             if (method.getReturnType() == boolean.class) return false;
             throw new IllegalStateException(
