@@ -51,7 +51,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     }
 
     /**
-     * Nothing is sent until the transaction commits, which is when the condition is checked. But when Axon publishes outside a
+     * Nothing is sent until the unit of work is about to commit, which is when the condition is checked. But when Axon publishes outside a
      * unit of work, it waits only for this call, so those events are stored here.
      */
     @Override
@@ -59,8 +59,10 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
             AppendCondition condition, @Nullable ProcessingContext context, List<TaggedEventMessage<?>> events) {
         try {
             var transaction = new Transaction(client, translation, events, condition);
-            if (context != null) context.putResource(open, transaction);
-            else if (AppendCondition.none().equals(condition)) return transaction.storeNow();
+            if (context != null) {
+                context.putResource(open, transaction);
+                transaction.storeBeforeOthersCommit(context);
+            } else if (AppendCondition.none().equals(condition)) return transaction.storeNow();
             return CompletableFuture.completedFuture(transaction);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);

@@ -21,10 +21,14 @@ import org.axonframework.eventsourcing.eventstore.EventStoreException;
 import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
 import org.axonframework.messaging.core.unitofwork.ProcessingContext;
+import org.axonframework.messaging.core.unitofwork.ProcessingLifecycle.DefaultPhases;
+import org.axonframework.messaging.core.unitofwork.ProcessingLifecycle.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** One append. The client sends it again under one key for as long as its outcome is in doubt, so it commits at most once. */
 final class Transaction implements EventStorageEngine.AppendTransaction<ConsistencyMarker> {
+    private static final Phase JUST_BEFORE_THE_COMMIT = () -> DefaultPhases.COMMIT.order() - 1;
+
     private final AsyncClient client;
     private final Translation translation;
 
@@ -40,6 +44,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile int sentEvents;
     private volatile @Nullable ConsistencyMarker storedEarly;
+    private @Nullable CompletableFuture<ConsistencyMarker> sent;
 
     Transaction(
             AsyncClient client,
@@ -60,6 +65,20 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
         lateReads.put(read, events.size());
     }
 
+    /**
+     * Axon runs every step of its commit even if one fails. So a database would commit a processor's token, or a projection,
+     * although these events were rejected.
+     */
+    void storeBeforeOthersCommit(ProcessingContext unit) {
+        try {
+            unit.on(
+                    JUST_BEFORE_THE_COMMIT,
+                    context -> finished.get() ? CompletableFuture.completedFuture(null) : sendOnce());
+        } catch (IllegalStateException tooLate) {
+            // Only its caller's commit is left.
+        }
+    }
+
     /** For a caller that will not wait for the commit. */
     CompletableFuture<EventStorageEngine.AppendTransaction<?>> storeNow() {
         return send().thenApply(stored -> {
@@ -72,7 +91,12 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     public CompletableFuture<ConsistencyMarker> commit(@Nullable ProcessingContext context) {
         if (finished.getAndSet(true))
             return CompletableFuture.failedFuture(new IllegalStateException("this transaction has ended already"));
-        return storedEarly instanceof ConsistencyMarker stored ? CompletableFuture.completedFuture(stored) : send();
+        return storedEarly instanceof ConsistencyMarker stored ? CompletableFuture.completedFuture(stored) : sendOnce();
+    }
+
+    private synchronized CompletableFuture<ConsistencyMarker> sendOnce() {
+        if (sent == null) sent = send();
+        return sent;
     }
 
     private CompletableFuture<ConsistencyMarker> send() {

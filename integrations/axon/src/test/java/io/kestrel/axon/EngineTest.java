@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.axonframework.common.AxonNonTransientException;
@@ -173,6 +174,20 @@ class EngineTest {
         sellAndAdd(List.of(), () -> append(AppendCondition.none(), List.of(event("Rival", seat))));
 
         assertThat(typesOf(ofSeat)).containsExactly("Rival", "Sold");
+    }
+
+    @Test
+    void nothingElseInAUnitOfWorkCommitsIfItsEventsAreRefused() {
+        nodes.client().admin().setRule(Rule.onTag("none-issued", "seat:" + seat.value(), 0, "Issued"));
+        AtomicBoolean committed = new AtomicBoolean();
+        var unit = new SimpleUnitOfWorkFactory(EmptyApplicationContext.INSTANCE).create();
+        unit.runOnCommit(context -> committed.set(true));
+
+        var result = unit.executeWithResult(context ->
+                storeOfTheSeat().publish(context, List.of(event("Issued", seat).event())));
+
+        assertThatThrownBy(result::join).hasRootCauseInstanceOf(AppendDeclinedException.class);
+        assertThat(committed).isFalse();
     }
 
     private void sellAndIssueAfter(Runnable onceTheHandlerHasRead) {

@@ -40,6 +40,7 @@ final class Monitor {
     private volatile Stored stored;
     private volatile @Nullable Log log;
     private volatile @Nullable String trouble;
+    private volatile boolean lacksItsTables;
     private volatile boolean clusterHasAnotherHistory;
 
     Monitor(View view, KestrelClient client, Database database, Leases leases) throws Exception {
@@ -54,7 +55,9 @@ final class Monitor {
         String found = null;
         try {
             stored = database.reading(this::load);
+            lacksItsTables = false;
         } catch (Exception e) {
+            lacksItsTables = Failures.blame(e) == Failures.Blame.DEPLOYMENT;
             found = "The database cannot be read: " + Failures.describe(e);
         }
         try {
@@ -111,6 +114,11 @@ final class Monitor {
         return stored.stage();
     }
 
+    /** Whether the database may have gone back to before this version. */
+    boolean mayBeUnknown() {
+        return lacksItsTables || stage() == Stage.RETIRED;
+    }
+
     /** False for an instance that is cut off from the cluster, which should leave the work to others. */
     boolean hearsTheCluster() {
         Log last = log;
@@ -161,6 +169,7 @@ final class Monitor {
     }
 
     private Optional<String> whyStopped(Stored now) {
+        if (lacksItsTables) return Optional.ofNullable(trouble);
         if (clusterHasAnotherHistory) {
             return Optional.of(
                     "The cluster has begun a new history, as after a restore, which this client may not follow."

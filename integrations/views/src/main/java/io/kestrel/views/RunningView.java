@@ -219,7 +219,7 @@ public final class RunningView implements AutoCloseable {
     /** One instance reports for all. A view that cannot run has no owner, so then each does. */
     private void observe() {
         monitor.refresh();
-        if (monitor.stage() == Stage.RETIRED && attempt("register " + view, this::registerIfMissing)) monitor.refresh();
+        if (monitor.mayBeUnknown() && attempt("register " + view, this::registerIfMissing)) monitor.refresh();
         ViewStatus status = status();
         if (status.state() == ViewStatus.State.RETIRED || status.state() == ViewStatus.State.STARTING) return;
         if (!coordinator.ownsFirstPartition() && status.instances() > 0) return;
@@ -238,6 +238,7 @@ public final class RunningView implements AutoCloseable {
     }
 
     private boolean registerIfMissing() throws Exception {
+        Schema.ensure(database);
         if (!database.reading(new Versions(view, database.dialect())::isMissing)) return false;
         LOG.warn("The database has gone back to before {}, which is being built again", view);
         register(view, database);

@@ -308,6 +308,25 @@ abstract class ViewFailureBehaviour extends ViewFixture {
     }
 
     @Test
+    void soDoesOneThatHasGoneBackToBeforeAllViews() throws Exception {
+        RunningView view = start(seats().onEvent(this::apply));
+        awaitRows(view, append("A:1"), "A:1");
+
+        // The view's own transactions may deadlock with this one.
+        eventually()
+                .ignoreExceptions()
+                .until(() -> new Database(database.pool(), "restore", "restore").schemaChange(sql -> {
+                    sql.execute("DROP VIEW seats");
+                    for (String table : List.of("checkpoints", "versions", "leases", "parked"))
+                        sql.execute("DROP TABLE kestrel_view_" + table);
+                    sql.execute("DROP TABLE seats_v1");
+                    return true;
+                }));
+
+        awaitRows(view, append("B:2"), "A:1", "B:2");
+    }
+
+    @Test
     void aHandlerThatHangsShowsAsAProblem() throws Exception {
         CompletableFuture<Void> released = new CompletableFuture<>();
         RunningView view = start(seats().onEvent((event, sql) -> {
