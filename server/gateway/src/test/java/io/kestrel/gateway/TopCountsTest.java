@@ -9,7 +9,6 @@ import io.kestrel.model.TopReport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A call counts once, however many times it asks the store. */
@@ -41,10 +40,10 @@ class TopCountsTest extends GatewayTest {
     }
 
     private double readsForEachAppend(Runnable calls) {
-        var end = new AtomicReference<Runnable>(() -> {});
-        CompletableFuture<TopReport> report = store.sampler().measure("n1", end::set);
+        var end = new CompletableFuture<Runnable>();
+        CompletableFuture<TopReport> report = store.sampler().measure("n1", end::complete);
         calls.run();
-        end.get().run();
+        end.join().run();
         var counted = report.join().tokens().getFirst();
         return (double) counted.readsPerSecond() / counted.appendsPerSecond();
     }
