@@ -17,6 +17,7 @@ final class InboundConnection {
     record Service(PeerNetwork.Handler handler, boolean needsHistory) {}
 
     final Link link;
+    private final long acceptedNanos = System.nanoTime();
     private final Map<Integer, Service> services;
     private final LongAdder sentBytes;
     private volatile @Nullable Hello peer;
@@ -25,6 +26,10 @@ final class InboundConnection {
         this.sentBytes = sentBytes;
         link = new Link(socket, options);
         this.services = services;
+    }
+
+    boolean isNewerThan(InboundConnection other) {
+        return acceptedNanos - other.acceptedNanos > 0;
     }
 
     /** Null until the peer has introduced itself. */

@@ -104,9 +104,17 @@ final class Link {
         expectsSilence = true;
     }
 
+    long pingTicks() {
+        return silenceLimitTicks / 4;
+    }
+
+    boolean hasMissedAPing() {
+        return silentTicks.get() > pingTicks() + pingTicks() / 4;
+    }
+
     void tick() {
         if (!receiving && !expectsSilence && silentTicks.incrementAndGet() > silenceLimitTicks) close();
-        if (idleTicks.incrementAndGet() > silenceLimitTicks / 4) {
+        if (idleTicks.incrementAndGet() > pingTicks()) {
             idleTicks.set(0);
             outbox.offer(Frame.PING);
         }

@@ -32,9 +32,9 @@ final class OutboundConnection {
     private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn) {}
 
     final CompletableFuture<String> ended = new CompletableFuture<>();
+    final Link link;
     private final String address;
     private final SocketChannel socket;
-    private final Link link;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();
     private volatile long usedNanos = System.nanoTime();

@@ -442,7 +442,13 @@ public final class PeerNetwork implements AutoCloseable {
         }
         Hello peer = connection.peer();
         if (peer == null || (peer.lane() != Lane.CONTROL && peer.lane() != Lane.LIFELINE)) return;
-        if (peer.lane() == Lane.CONTROL) dropLifelinesOf(peer);
+        // The peer has given this one up, and lives.
+        InboundConnection successor = connectionsOf(peer, Lane.CONTROL)
+                .filter(other -> other.isNewerThan(connection))
+                .findAny()
+                .orElse(null);
+        if (peer.lane() == Lane.CONTROL) dropLifelinesOf(peer, successor);
+        if (successor != null) return;
         if (!wasWanted || peer.history() == null || objectionTo(peer) != null) return;
         onControlLaneClosed.accept(peer.member().id());
         if (peer.lane() != Lane.LIFELINE) return;
@@ -452,14 +458,19 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     /** One may end long after its control connection, as when a partition heals. That would be no sign of a death. */
-    private void dropLifelinesOf(Hello control) {
-        for (InboundConnection connection : List.copyOf(incoming)) {
-            if (connection.peer() instanceof Hello peer
-                    && peer.lane() == Lane.LIFELINE
-                    && peer.member().id().equals(control.member().id())
-                    && Objects.equals(peer.history(), control.history())
-                    && incoming.remove(connection)) connection.link.close();
-        }
+    private void dropLifelinesOf(Hello control, @Nullable InboundConnection successor) {
+        connectionsOf(control, Lane.LIFELINE).forEach(lifeline -> {
+            if ((successor == null || successor.isNewerThan(lifeline)) && incoming.remove(lifeline))
+                lifeline.link.close();
+        });
+    }
+
+    private Stream<InboundConnection> connectionsOf(Hello wanted, Lane lane) {
+        return incoming.stream()
+                .filter(connection -> connection.peer() instanceof Hello peer
+                        && peer.lane() == lane
+                        && peer.member().id().equals(wanted.member().id())
+                        && Objects.equals(peer.history(), wanted.history()));
     }
 
     private boolean admitCopyingReplica(InboundConnection connection) {
@@ -469,16 +480,28 @@ public final class PeerNetwork implements AutoCloseable {
         }
     }
 
+    private @Nullable OutboundConnection probe(String address) {
+        try {
+            return connect(new Route(address, Lane.CALLS, history, false));
+        } catch (UncheckedIOException _) {
+            return null;
+        }
+    }
+
     private void keepTime() {
+        var probes = new PathProbes(this::probe);
         while (!closed) {
             LockSupport.parkNanos(TICK.toNanos());
             long now = System.nanoTime();
             incoming.forEach(connection -> connection.link.tick());
             outgoing.forEach((route, connection) -> {
                 connection.tick(now);
+                if (self().voter()) probes.watch(route.address, connection);
                 if (connection.unusedFor(IDLE_LIMIT) && outgoing.remove(route, connection)) connection.close("idle");
             });
+            probes.tick();
         }
+        probes.close();
     }
 
     /** The port is free again when this returns. */
