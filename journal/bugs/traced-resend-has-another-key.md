@@ -26,10 +26,6 @@ append costs one more fresh look-up.
 `UmaDbTest`: `aConditionalSaleHasOneKeyUnderEveryTrace`, `aRetryUnderAnotherTraceIsRecognisedPastAMarker` and
 `aRequestIsAppendedAgainOnlyIfItsEventsHaveNoIdentity`.
 
-## Still open
+## Afterwards
 
-An unconditional append from before format 4 is stored twice if it is resent under another trace
-(`upgrade-traced-resend-is-stored-twice`). The log has only the digest of its first bytes. The fix to try is a bounded
-search for its first event's id among the batches of earlier formats. The same holds for what `d09e3105` stored under a
-condition that misses its own events, and a conditional request that was declined before format 5 is known only by its
-first trace.
+Resends from before an upgrade were [fixed later](WRONG6-resend-with-no-trace-or-from-before-an-upgrade.md).

@@ -1,0 +1,22 @@
+# Idle connections got calls refused
+
+**Found by** an independent run of `bench onsale` against a small replica, and a lead about 3,000 idle subscriptions.
+
+**How it showed.** The replica answered "overloaded" with no load. A new connection's append was refused beside idle
+subscribers.
+
+**Cause.** Connections were charged to the same group as requests. Four hundred of them left a small replica room for an
+answer of about half a megabyte, and less beside their subscriptions. Our first test passed, because its answer of a
+whole megabyte got the overdraft: only middling ones were refused. Subscribers, and those who had been refused, could
+also take the last connection.
+
+**Fix.** Connections are a group of their own. When a token is down to its last ones, calls that stay open are refused,
+and HTTP answers close their connections. An answer that could never fit says so.
+
+**Test.** Both tests of `IdleConnectionsTest` failed without the fix.
+
+**Cost.** One token can hold more of the account, since it has three groups. A node takes a few percent fewer
+subscribers that each have a connection.
+
+**Still open.** [HTTP reads on a returned voter](http-reads-starve-on-a-returned-voter.md) were not looked into. Idle
+gRPC connections can still reach the limit on connections.
