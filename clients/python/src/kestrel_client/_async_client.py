@@ -199,11 +199,11 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
             raise
 
     async def _call(self, step: Call) -> object:
-        method = self._channel_for(step).unary_unary(step.method)
-        timeout = step.timeout if step.longest is None else step.longest
-        call = method(step.request.SerializeToString(), metadata=step.metadata, timeout=timeout)
+        channel, request = self._channel_for(step), step.request.SerializeToString()
         if step.longest is None:
-            return await call
+            return await channel.unary_unary(step.method)(request, metadata=step.metadata, timeout=step.timeout)
+        # Only for a stream of requests does gRPC show the headers before the answer. The wire is the same.
+        call = channel.stream_unary(step.method)(iter([request]), metadata=step.metadata, timeout=step.longest)
         reply, headers = _in_background(call), _in_background(call.initial_metadata())
         return await _await(Pending(reply, headers.done, call.cancel), step.timeout)
 

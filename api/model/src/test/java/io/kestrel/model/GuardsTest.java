@@ -16,6 +16,7 @@ class GuardsTest {
     private static final Limit SIX = Limit.atMost(6, Query.typeAndTags("Sold", "fan:ada"));
 
     @Test
+    @SuppressWarnings("NullAway")
     void aNullIsRefusedWhereTheRequestIsMade() {
         assertThatNullPointerException()
                 .isThrownBy(() -> Clause.noneAfter(Query.ALL, null))

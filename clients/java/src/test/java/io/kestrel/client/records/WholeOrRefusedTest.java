@@ -236,7 +236,7 @@ class WholeOrRefusedTest {
         var discounted = new Row(0, "A1") {
             private final int percent = 10;
 
-            @SuppressWarnings("unused")
+            @SuppressWarnings({"unused", "EffectivelyPrivate"})
             public int percent() {
                 return percent;
             }
