@@ -211,3 +211,12 @@ def test_a_client_that_was_idle_until_after_a_vouch_takes_positions_of_the_new_h
     client.nodes["a:1"] = forked(2, "EVERYONE")
     assert client.append(SALE, condition=[k.Clause(k.Query(), after=3)]).last == 5
     assert next(client.deliveries(after=3)).through == 5
+
+
+def test_an_append_that_names_its_history_is_judged_in_the_one_that_its_client_moves_to() -> None:
+    client = Played("a:1", {"a:1": node(OLD)})
+    client._cluster.pin.follow(client.nodes["a:1"])
+    client.nodes["a:1"] = forked(2, "EVERYONE")
+    with pytest.raises(k.Invalid, match="3 is a position of the history"):
+        client.append(SALE, condition=[k.Clause(k.Query(), after=3)], history=OLD)
+    assert client.append(SALE, condition=[k.Clause(k.Query(), after=2)], history=OLD).last == 5

@@ -43,6 +43,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         follow_up: FollowUp | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
+        history: UUID | str | None = None,
         timeout: float | None = None,
     ) -> Committed:
         """Appends all of the events or none, at most once for the key. Without a key it makes one.
@@ -51,7 +52,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         """
         clauses = list(condition)
         request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
-        return await self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses))
+        return await self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses, history))
 
     async def decide(
         self,

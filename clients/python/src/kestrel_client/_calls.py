@@ -4,6 +4,7 @@ import time
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import TypeVar
+from uuid import UUID
 
 from . import _wire
 from ._cluster import Cluster
@@ -16,7 +17,7 @@ AnswerT = TypeVar("AnswerT", pb.ReadResult, pb.KeyLookup)
 
 
 def settle(
-    cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget, given: Sequence[Clause] = ()
+    cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget, given: Sequence[Clause] = (), given_in: UUID | str | None = None
 ) -> Steps[Committed]:
     """Sends the very same request until it has a final answer.
 
@@ -27,7 +28,9 @@ def settle(
     in_doubt = False
     reason = "the call had no time left"
     made_in = cluster.pin.history_of_a_call()
-    furthest = cluster.pin.furthest_stored(clause.after or 0 for clause in given)
+    named = None if given_in is None else str(UUID(str(given_in)))
+    positions = [clause.after or 0 for clause in given]
+    furthest = 0 if named else cluster.pin.furthest_stored(positions)
     while budget.left() and not cluster.closed:
         address = None
         try:
@@ -35,6 +38,8 @@ def settle(
             if not budget.left():
                 break
             history = cluster.pin.admit_call(made_in, furthest)
+            if named:
+                cluster.pin.admit_reader(named, max(positions, default=0))
             return (yield from _attempt(cluster, address, method, request, budget, history))
         except Setback as setback:
             in_doubt |= address is not None and not setback.refused

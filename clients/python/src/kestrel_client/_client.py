@@ -47,16 +47,17 @@ class Client(BaseClient[grpc.Channel]):
         follow_up: FollowUp | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
+        history: UUID | str | None = None,
         timeout: float | None = None,
     ) -> Committed:
         """Appends all of the events or none, at most once for the key. Without a key it makes one.
 
         Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken, or if
-        its timestamp would be later than `not_after`.
+        its timestamp would be later than `not_after`. `history` is that of the positions in the condition.
         """
         clauses = list(condition)
         request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
-        return self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses))
+        return self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses, history))
 
     def decide(
         self,

@@ -15,11 +15,13 @@ import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +41,21 @@ final class AppendCall extends Call<List<AppendResult>> {
         }
     }
 
+    record Options(TagOrder.Mode mode, @Nullable UUID onlyIn) {
+        static Options of(TagOrder.Mode mode) {
+            return new Options(mode, null);
+        }
+    }
+
+    TagOrder.Mode mode = TagOrder.Mode.ANY_ORDER;
+
+    /** Until it ends, if it keeps an order. */
+    TagOrder.@Nullable Place place;
+
+    /** Of its latest attempt. */
+    @Nullable
+    CallOrder order;
+
     private final Group request;
     private final boolean abandons;
     private final @Nullable AppendResult[] settled;
@@ -53,6 +70,18 @@ final class AppendCall extends Call<List<AppendResult>> {
         this.request = request;
         this.abandons = abandons;
         this.settled = new AppendResult[request.members().size()];
+    }
+
+    AppendCall with(Options options) {
+        mode = options.mode();
+        onlyIn = options.onlyIn();
+        return this;
+    }
+
+    @Override
+    protected void onEnd() {
+        if (place != null) place.leave();
+        place = null;
     }
 
     @Override
@@ -81,9 +110,9 @@ final class AppendCall extends Call<List<AppendResult>> {
     void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
         mayHaveApplied++;
         Append first = request.members().get(0);
-        if (!isLone(request)) message.addGroup(id, timeoutMillis, request);
+        if (!isLone(request)) message.addGroup(id, timeoutMillis, request, order);
         else if (abandons) message.addAbandon(id, timeoutMillis, first.key());
-        else message.addAppend(id, timeoutMillis, attempt == 1 ? first : first.withNeverSent(false));
+        else message.addAppend(id, timeoutMillis, attempt == 1 ? first : first.withNeverSent(false), order);
     }
 
     @Override

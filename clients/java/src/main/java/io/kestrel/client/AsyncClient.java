@@ -34,8 +34,10 @@ import java.util.concurrent.ScheduledExecutorService;
 public final class AsyncClient {
     private final ClusterRoute route;
     private final Duration timeout;
+    private final AppendCall.Options options;
 
-    AsyncClient(ClusterRoute route, Duration timeout) {
+    AsyncClient(ClusterRoute route, Duration timeout, AppendCall.Options options) {
+        this.options = options;
         this.route = route;
         this.timeout = timeout;
     }
@@ -43,15 +45,16 @@ public final class AsyncClient {
     /** This future never fails. */
     public CompletableFuture<AppendResult> append(Append append) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(OVERLOADED);
-        return route.append(Traces.capture().apply(unmarked(append)), timeout);
+        return route.append(Traces.capture().apply(unmarked(append)), options, timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
         if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
-        if (group.members().size() != 1) return route.append(Traces.addTo(group), timeout);
+        if (group.members().size() != 1) return route.append(Traces.addTo(group), options, timeout);
         return route.append(
                 Traces.addTo(new Group(
                         group.shared(), List.of(unmarked(group.members().get(0))))),
+                options,
                 timeout);
     }
 
@@ -132,7 +135,21 @@ public final class AsyncClient {
     }
 
     public AsyncClient withTimeout(Duration newTimeout) {
-        return new AsyncClient(route, newTimeout);
+        return new AsyncClient(route, newTimeout, options);
+    }
+
+    /** The same client, for appends that have nothing to do with each other. None waits for an earlier one that shares a tag. */
+    public AsyncClient inAnyOrder() {
+        return new AsyncClient(route, timeout, new AppendCall.Options(TagOrder.Mode.ANY_ORDER, options.onlyIn()));
+    }
+
+    /**
+     * The same client, for appends that rest on a position which it has not seen itself. They commit only in that position's history,
+     * and are Invalid if the client is in another, or moves on while they wait.
+     */
+    public AsyncClient onlyIn(UUID history) {
+        return new AsyncClient(
+                route, timeout, new AppendCall.Options(options.mode(), Objects.requireNonNull(history, "history")));
     }
 
     /** The client's event loop. Calls made from it need no hand-off between threads. */

@@ -28,6 +28,10 @@ abstract class Call<T> extends Task {
     @Nullable
     UUID madeIn;
 
+    /** If it is set, the call is sent to no other history. */
+    @Nullable
+    UUID onlyIn;
+
     /** The {@code applied_term} of the reply that is being settled. */
     long answerTerm;
 

@@ -40,6 +40,7 @@ final class ClusterRoute extends Route implements Store {
     private final Strays strays = new Strays(this);
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
+    private final TagOrder tagOrder = new TagOrder(this);
     private final ConcurrencyLimit limit;
     private final SlowHome slowHome = new SlowHome(new SplittableRandom());
     private final int mostCalls;
@@ -81,6 +82,7 @@ final class ClusterRoute extends Route implements Store {
     @Override
     void begin(Task task) {
         if (limit.underWay() < mostCalls) {
+            if (task instanceof AppendCall append) tagOrder.enter(append);
             limit.offer(task);
         } else {
             String why = "this client already has " + mostCalls + " calls under way";
@@ -110,12 +112,15 @@ final class ClusterRoute extends Route implements Store {
             return;
         }
         Invalid objection = call.internal ? null : objectionTo(call.madeIn, call::furthestGiven);
+        if (objection == null) objection = pin.objectionUnlessIn(call.onlyIn);
         if (objection != null) {
             turnAway(call, objection);
             return;
         }
         Node node = call instanceof ReadCall<?> read ? nodeForRead(read) : members.forAppends();
-        if (node != null) {
+        if (node != null && call instanceof AppendCall append && tagOrder.holds(append)) {
+            if (call.attempts == 0) call.setBack("an earlier append on one of its tags has no answer yet");
+        } else if (node != null) {
             node.exchange().send(call);
             if (!node.voter && call instanceof ReadCall<?> read && read.ofADecision && call.attempts == 1)
                 loop.eventLoop.schedule(() -> askAVoterToo(call), REPLICA_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
@@ -171,6 +176,7 @@ final class ClusterRoute extends Route implements Store {
 
     @Override
     void heard(Node node, Wire.Replies replies, boolean fromAnotherHistory) {
+        if (replies.getKeepsOrder() && !fromAnotherHistory) tagOrder.setLeaderKeepsIt(true);
         if (fromAnotherHistory) {
             avoid(node);
         } else if (members.learn(node, replies)) {
@@ -304,6 +310,7 @@ final class ClusterRoute extends Route implements Store {
     void learn(NodeStatus status) {
         if (isClosed() || !pin.follow(status)) return;
         // Nothing more may be heard of the history that was left: it could lie beyond the fork point.
+        tagOrder.setLeaderKeepsIt(false);
         headSearch.startOver();
         members.startOver();
         List.copyOf(feeds).forEach(Feed::startOver);

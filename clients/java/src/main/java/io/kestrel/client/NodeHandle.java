@@ -55,11 +55,11 @@ public final class NodeHandle implements AutoCloseable {
     }
 
     public CompletableFuture<AppendResult> append(Append append, Duration timeout) {
-        return route.append(append, timeout);
+        return route.append(append, AppendCall.Options.of(TagOrder.Mode.ANY_ORDER), timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
-        return route.append(group, timeout);
+        return route.append(group, AppendCall.Options.of(TagOrder.Mode.ANY_ORDER), timeout);
     }
 
     public CompletableFuture<AppendResult> abandon(String key, Duration timeout) {

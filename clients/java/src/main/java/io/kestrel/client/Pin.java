@@ -169,6 +169,15 @@ final class Pin {
         return afterALoss;
     }
 
+    /** Why a call that is tied to a history may not be sent, or null. */
+    @Nullable
+    Invalid objectionUnlessIn(@Nullable UUID wanted) {
+        return isPinned(wanted)
+                ? null
+                : otherHistory(
+                        "history", "the call is only for %s, but the cluster's is %s".formatted(wanted, history));
+    }
+
     /** Whether only plain vouches have followed that history, and their disks did not prove this position committed. */
     boolean isUnproved(@Nullable UUID other, Position position) {
         return other != null

@@ -147,14 +147,14 @@ abstract class Route implements Task.Owner {
         return pin.lastSeen();
     }
 
-    final CompletableFuture<AppendResult> append(Append append, Duration timeout) {
+    final CompletableFuture<AppendResult> append(Append append, AppendCall.Options options, Duration timeout) {
         var answer = new AppendCall.OnlyAnswer();
-        return submit(new AppendCall(this, Group.of(append), false, deadline(timeout), answer), answer);
+        return submit(new AppendCall(this, Group.of(append), false, deadline(timeout), answer).with(options), answer);
     }
 
-    final CompletableFuture<List<AppendResult>> append(Group group, Duration timeout) {
+    final CompletableFuture<List<AppendResult>> append(Group group, AppendCall.Options options, Duration timeout) {
         Promise<List<AppendResult>> answers = new Promise<>();
-        return submit(new AppendCall(this, group, false, deadline(timeout), answers), answers);
+        return submit(new AppendCall(this, group, false, deadline(timeout), answers).with(options), answers);
     }
 
     final CompletableFuture<AppendResult> abandon(String key, Duration timeout) {

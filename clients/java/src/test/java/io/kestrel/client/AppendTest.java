@@ -42,6 +42,25 @@ class AppendTest {
     }
 
     @Test
+    void whereTheLeaderKeepsNoOrderAnAppendWaitsForTheOneBeforeItOnItsTag() {
+        KestrelClient client = cluster.connectAndSettle();
+        var refused = List.<AppendResult>of(new AppendResult.Refused("busy", Duration.ZERO));
+        cluster.onAppend = group -> group.members().get(0).key().equals("hold") ? refused : cluster.log.append(group);
+
+        var hold = client.async().append(Append.of(Event.of("Held", "seat:A1")).withKey("hold"));
+        var release = client.async().append(Append.of(Event.of("Released", "seat:A1")));
+        client.append(Append.of(Event.of("Held", "seat:A2")));
+        client.async()
+                .inAnyOrder()
+                .append(Append.of(Event.of("Seen", "seat:A1")))
+                .join();
+        cluster.onAppend = cluster.log::append;
+
+        assertThat(((AppendResult.Committed) hold.join()).last()).isEqualTo(Position.of(3));
+        assertThat(((AppendResult.Committed) release.join()).last()).isEqualTo(Position.of(4));
+    }
+
+    @Test
     void findsTheLeaderFromAFollowersAddress() {
         KestrelClient client = cluster.connect(2);
         FakeCluster.await(() -> client.stats().leaderChanges() == 1);

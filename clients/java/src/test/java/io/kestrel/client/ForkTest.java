@@ -220,6 +220,19 @@ class ForkTest {
     }
 
     @Test
+    void anAppendThatIsTiedToAHistoryDoesNotFollowItsClientIntoTheNext() {
+        KestrelClient client = cluster.connectAndSettle();
+        client.count(Query.ALL);
+        cluster.nodes.forEach(node -> node.ready = false);
+        var tied = client.async().onlyIn(old).append(sale());
+        cluster.fork(cluster.log.head(), Followers.EVERYONE);
+        cluster.nodes.forEach(node -> node.ready = true);
+
+        isStopped(tied.join());
+        assertThat(client.async().onlyIn(cluster.history).append(sale()).join()).isInstanceOf(Committed.class);
+    }
+
+    @Test
     void aNodeThatHasNotHeardOfTheVouchIsPassedOver() {
         KestrelClient client = cluster.connectAt(0);
         client.count(Query.ALL);

@@ -37,7 +37,7 @@ public final class TicketsApp implements AutoCloseable {
         this.database = database;
         web = new WebServer(port);
         view = TicketsView.DEFINITION.start(client, database);
-        BoxOffice boxOffice = new BoxOffice(client.async(), Stadium.RULES);
+        BoxOffice boxOffice = new BoxOffice(client.async().inAnyOrder(), Stadium.RULES);
         Checkout checkout = new Checkout(boxOffice, view);
 
         web.file("/", "index.html", "text/html");

@@ -220,29 +220,34 @@ public final class BoxOffice {
      * @param forbidden every step but the ones that this may follow
      */
     private CompletableFuture<AppendResult> nextStep(Booking booking, List<Event> events, List<String> forbidden) {
-        if (isOfThisHistory(booking)) return appendStep(booking, booking.history(), events, forbidden);
-        return hasSurvived(booking)
-                .thenCompose(survived -> survived
-                        ? appendStep(booking, client.history().orElseThrow(), events, forbidden)
-                        : CompletableFuture.<AppendResult>completedFuture(OF_ANOTHER_HISTORY))
-                .exceptionally(BoxOffice::unsent);
-    }
-
-    /** False also while no node has answered the client, which would then append to any history. */
-    private boolean isOfThisHistory(Booking booking) {
-        return client.history().equals(Optional.of(booking.history()));
+        if (!client.history().equals(Optional.of(booking.history())))
+            return appendIfItSurvived(booking, events, forbidden);
+        // The client may follow a vouch while the append waits.
+        return appendStep(booking, booking.history(), events, forbidden)
+                .thenCompose(answer -> answer instanceof AppendResult.Invalid invalid
+                                && invalid.kind() == AppendResult.Invalid.Kind.OTHER_HISTORY
+                        ? appendIfItSurvived(booking, events, forbidden)
+                        : CompletableFuture.completedFuture(answer));
     }
 
     /** The fresh read takes the client to the cluster's present history. */
-    private CompletableFuture<Boolean> hasSurvived(Booking booking) {
+    private CompletableFuture<AppendResult> appendIfItSurvived(
+            Booking booking, List<Event> events, List<String> forbidden) {
         return client.read(Read.of())
-                .thenCompose(answered -> isOfThisHistory(booking)
-                        ? CompletableFuture.completedFuture(true)
-                        : client.status().thenCompose(node -> wasTakenOver(booking, node)));
+                .thenCompose(answered -> {
+                    UUID present = client.history().orElseThrow();
+                    if (present.equals(booking.history())) return appendStep(booking, present, events, forbidden);
+                    return client.status()
+                            .thenCompose(node -> wasTakenOver(booking, present, node))
+                            .thenCompose(survived -> survived
+                                    ? appendStep(booking, present, events, forbidden)
+                                    : CompletableFuture.<AppendResult>completedFuture(OF_ANOTHER_HISTORY));
+                })
+                .exceptionally(BoxOffice::unsent);
     }
 
-    private CompletableFuture<Boolean> wasTakenOver(Booking booking, NodeStatus node) {
-        if (!client.history().equals(Optional.ofNullable(node.history())))
+    private CompletableFuture<Boolean> wasTakenOver(Booking booking, UUID present, NodeStatus node) {
+        if (!present.equals(node.history()))
             throw new UnavailableException("the nodes are moving to a new history", Duration.ofSeconds(1));
         Ancestor origin = Ancestor.named(booking.history(), node.ancestors()).orElse(null);
         if (origin == null) return CompletableFuture.completedFuture(false);
@@ -252,7 +257,7 @@ public final class BoxOffice {
         // No disk can prove the last commits before a power cut, so the events themselves must.
         Selection inItsPlace = Selection.events(TicketEvents.stepsOn(
                         TicketEvents.showTag(booking.order().show())))
-                .after(client.positionIn(client.history().orElseThrow(), booking.before()))
+                .after(client.positionIn(present, booking.before()))
                 .before(Position.of(booking.at().value() + 1));
         return client.read(Read.of(inItsPlace))
                 .thenApply(found -> isAStepOf(booking.order(), found.first().events()));
@@ -276,7 +281,8 @@ public final class BoxOffice {
                 ? newKey()
                 : order.key() + '/' + events.get(0).type();
         Position before = client.positionIn(history, booking.before());
-        return client.append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
+        return client.onlyIn(history)
+                .append(new Append(events, Condition.of(Clause.noneAfter(Query.of(seats), before)), key, false));
     }
 
     private static AppendResult unsent(Throwable failedRead) {

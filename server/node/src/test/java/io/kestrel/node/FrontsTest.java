@@ -31,6 +31,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
@@ -40,6 +41,8 @@ import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.confirm.Opinion;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.ToWire;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
@@ -96,7 +99,7 @@ class FrontsTest {
         leader.committingAtOnce();
 
         List<CompletableFuture<AppendResult>> sales = IntStream.range(0, 2000)
-                .mapToObj(buyer -> front.send(buy("seat:" + buyer % 1000)))
+                .mapToObj(buyer -> sendUntilNotShed(buy("seat:" + buyer % 1000)))
                 .toList();
 
         assertThat(sales.stream().map(CompletableFuture::join).filter(answer -> !(answer instanceof Conflict)))
@@ -105,6 +108,14 @@ class FrontsTest {
         assertThat(fronts("adopted")).isEqualTo(2000L);
 
         await(() -> leader.store().memory().usedBytes() == 0);
+    }
+
+    /** On busy cores the leader rightly sheds a part of a burst. */
+    private CompletableFuture<AppendResult> sendUntilNotShed(Append append) {
+        return front.send(append)
+                .thenCompose(answer -> answer.equals(Unavailable.overloaded().asRefusal())
+                        ? sendUntilNotShed(append)
+                        : CompletableFuture.completedFuture(answer));
     }
 
     /** With many appends between, the window no longer reaches the front's head. */
@@ -138,6 +149,26 @@ class FrontsTest {
         assertThat(front.store().appliedTerm())
                 .isEqualTo(leader.store().appliedTerm())
                 .isGreaterThan(before);
+    }
+
+    @Test
+    void anAppendIsNotJudgedBeforeItsPredecessor() {
+        leader.committingAtOnce();
+
+        assertThat(sendInOrder(buy("seat:2"), 2, List.of(1L))).isInstanceOf(AppendResult.Refused.class);
+        assertThat(sendInOrder(buy("seat:0"), 1, List.of())).isInstanceOf(Conflict.class);
+        assertThat(sendInOrder(buy("seat:2"), 2, List.of(1L))).isInstanceOf(Committed.class);
+
+        // What an earlier epoch judged may have been lost with it.
+        leader.consensus.stepDown();
+        leader.consensus.lead();
+        assertThat(sendInOrder(buy("seat:3"), 3, List.of(2L))).isInstanceOf(AppendResult.Refused.class);
+    }
+
+    private AppendResult sendInOrder(Append append, long number, List<Long> predecessors) {
+        var caller = new Caller(
+                1, ScriptedNode.caller().deadlineNanos(), Charge.NONE, "", CallOrder.of(number, predecessors));
+        return front.store().append(Group.of(append), caller).join().getFirst();
     }
 
     @Test

@@ -4,23 +4,35 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.Selection;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.Wire;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers calls into one {@code Requests} message. With none, it is a ping. */
 public final class RequestsMessage {
     private final ProtoWriter out = new ProtoWriter(0);
 
     public void addAppend(long id, int timeoutMillis, Append append) {
+        addAppend(id, timeoutMillis, append, null);
+    }
+
+    public void addAppend(long id, int timeoutMillis, Append append, @Nullable CallOrder order) {
         int mark = begin(id, timeoutMillis);
         RequestCodec.append(out, append);
+        add(order);
         out.end(mark);
     }
 
     public void addGroup(long id, int timeoutMillis, Group group) {
+        addGroup(id, timeoutMillis, group, null);
+    }
+
+    public void addGroup(long id, int timeoutMillis, Group group, @Nullable CallOrder order) {
         int mark = begin(id, timeoutMillis);
         RequestCodec.group(out, group);
+        add(order);
         out.end(mark);
     }
 
@@ -63,6 +75,11 @@ public final class RequestsMessage {
     /** Makes it a ping again, so that one array can serve for every message of a thread. */
     public void clear() {
         out.clear();
+    }
+
+    private void add(@Nullable CallOrder order) {
+        if (order != null)
+            out.bytes(Wire.Request.ORDER_FIELD_NUMBER, order.bytes().toByteArray());
     }
 
     private int begin(long id, int timeoutMillis) {

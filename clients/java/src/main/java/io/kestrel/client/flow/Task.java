@@ -57,6 +57,9 @@ public abstract class Task {
     /** Answers from another thread, which cannot know what was sent. */
     protected abstract void answerInDoubt(Unknown why);
 
+    /** On the loop, perhaps more than once. */
+    protected void onEnd() {}
+
     /** Lets another task have its place. It goes on without one. */
     public final void releasePlace() {
         if (!hasPlace || limit == null) return;
@@ -68,6 +71,7 @@ public abstract class Task {
     public final boolean end() {
         boolean first = !done;
         if (first) done = true;
+        onEnd();
         ConcurrencyLimit offeredTo = limit;
         if (offeredTo == null) return first;
         limit = null;

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.grpc;
 
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.EventStore;
@@ -39,6 +40,7 @@ final class ReplyBuffer {
     private boolean unpaid;
 
     private boolean toldHistory;
+    private boolean toldOfOrder;
     private long toldTerm;
     private List<Member> members;
 
@@ -92,6 +94,10 @@ final class ReplyBuffer {
         if (history != null) {
             full.add(Wire.Replies.newBuilder().setHistory(history.toString()).build());
             toldHistory = true;
+        }
+        if (!toldOfOrder && store.ping().entryFormat() >= EntryFormat.EXTENDED_RECORDS) {
+            full.add(Wire.Replies.newBuilder().setKeepsOrder(true).build());
+            toldOfOrder = true;
         }
         long term = store.appliedTerm();
         if (term != toldTerm)

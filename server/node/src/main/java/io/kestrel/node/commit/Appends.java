@@ -237,6 +237,8 @@ public final class Appends implements AutoCloseable {
         if (!readiness.isReady()) pending.giveUp(readiness.refusal());
         else if (pending.hasExtras() && writableFormat.getAsInt() < EntryFormat.APPEND_EXTRAS)
             pending.giveUp(Unavailable.extrasNeedUpgrade());
+        else if (pending.caller.order() != null && writableFormat.getAsInt() < EntryFormat.EXTENDED_RECORDS)
+            pending.giveUp(Unavailable.notReady());
         else if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
         else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
         else if (pending.group.tagCount() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());

@@ -26,6 +26,7 @@ import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.Verdict;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +74,7 @@ final class CommitLoop implements AutoCloseable {
             Verdict.EVERYTHING);
 
     private final Inbox inbox;
+    private final OrderGate order;
     private final CommitTuning tuning;
     private final Consensus consensus;
     private final AppliedLog applied;
@@ -90,6 +92,8 @@ final class CommitLoop implements AutoCloseable {
     private long dueNanos = System.nanoTime();
     private long eventlessDueNanos = System.nanoTime();
     private long draftMillis = NOT_FIXED;
+    /** Weak, since a follower has no use for its sequencer. */
+    private WeakReference<@Nullable Epoch> sequenced = new WeakReference<>(null);
 
     private volatile boolean pipelineFull;
     private volatile boolean sequencingHugeAppend;
@@ -114,6 +118,7 @@ final class CommitLoop implements AutoCloseable {
         this.tryToCatchUp = tryToCatchUp;
         this.resolveAgain = resolveAgain;
         this.inbox = new Inbox(tuning, System::nanoTime);
+        this.order = new OrderGate(inbox::putBack);
         this.proposer = new Proposer(consensus, onFatal);
         this.loop = new Loop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
@@ -174,8 +179,10 @@ final class CommitLoop implements AutoCloseable {
 
     private long turn() {
         while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.take();
+        boolean someAreHeld = order.refuseOverdue(System.nanoTime());
         Epoch epoch = epochs.current();
-        if (inbox.isEmpty() && (epoch == null || !epoch.hasWork())) return Loop.UNTIL_SIGNALLED;
+        if (inbox.isEmpty() && (epoch == null || !epoch.hasWork()))
+            return someAreHeld ? STALLED_NANOS : Loop.UNTIL_SIGNALLED;
 
         if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseOldest();
         if (!clock.hasBeenCompared()) return STALLED_NANOS;
@@ -201,6 +208,10 @@ final class CommitLoop implements AutoCloseable {
     }
 
     private void sequence(Epoch epoch, Sequencer sequencer) {
+        if (!sequenced.refersTo(epoch)) {
+            sequenced = new WeakReference<>(epoch);
+            order.onNewEpoch();
+        }
         long tipBefore = sequencer.tip();
         draftMillis = NOT_FIXED;
         List<Round.Decided> provisional = new ArrayList<>();
@@ -211,6 +222,7 @@ final class CommitLoop implements AutoCloseable {
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && takeUntilDue(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
+            if (order.holds(pending)) continue;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
             pending.leaveWaitlist();
             if (!(pending.isConfirmed && sequencer.canAdmit(pending.findings()))
@@ -223,6 +235,7 @@ final class CommitLoop implements AutoCloseable {
             }
             Verdict verdict = judge(epoch, sequencer, pending);
             if (verdict == null) continue;
+            order.onJudged(pending);
             write(pending, verdict, epoch, sequencer);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
                     .add(new Round.Decided(pending, verdict, epoch));

@@ -84,6 +84,13 @@ final class Inbox {
         queue.add(resolved);
     }
 
+    /** For the commit loop, which had taken it too early. It comes next. */
+    void putBack(PendingAppend taken) {
+        bytes.addAndGet(taken.weightBytes);
+        taken.countsTowardsShare = false;
+        ahead.addFirst(taken);
+    }
+
     boolean isEmpty() {
         return ahead.isEmpty() && queue.isEmpty();
     }

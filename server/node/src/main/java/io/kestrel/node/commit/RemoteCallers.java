@@ -60,7 +60,8 @@ final class RemoteCallers {
 
     /** Its charge is for nothing yet. */
     Caller open(Forwarded request, long nowNanos) {
-        return open(new Caller(request.client(), nowNanos + request.nanosLeft(), Charge.NONE, request.writer()));
+        return open(new Caller(
+                request.client(), nowNanos + request.nanosLeft(), Charge.NONE, request.writer(), request.order()));
     }
 
     Caller open(Caller sender) {

@@ -116,7 +116,8 @@ final class Uplink implements AutoCloseable {
                 group.isLone() ? Forwarded.Kind.APPEND : Forwarded.Kind.GROUP,
                 ByteBuffer.wrap(group.bytes(), group.offset(), group.length()),
                 pending.handedOn,
-                pending.caller.writer());
+                pending.caller.writer(),
+                pending.caller.order());
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class ApplicationServers implements AutoCloseable {
             List<KestrelClient> own, Rules rules, Function<AsyncClient, BoxOffice> office, Meter meter, Ledger ledger) {
         for (KestrelClient client : own) {
             clients.add(client);
-            meteredClients.add(new MeteredClient(office.apply(client.async()), rules, meter, ledger));
+            meteredClients.add(new MeteredClient(office.apply(client.async().inAnyOrder()), rules, meter, ledger));
             tillsByLoop
                     .computeIfAbsent(client.async().executor(), _ -> new ArrayList<>())
                     .add(meteredClients.getLast());

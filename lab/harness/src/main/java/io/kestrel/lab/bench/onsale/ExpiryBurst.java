@@ -52,13 +52,17 @@ final class ExpiryBurst {
             List<Append> holds = IntStream.range(first, Math.min(holdMillis.length, first + HOLDS_A_REQUEST))
                     .mapToObj(seat -> hold(seat, payloads.next(random)))
                     .toList();
-            answers.add(client.async().append(new Group(Condition.NONE, holds)).thenAccept(results -> {
-                for (int i = 0; i < holds.size(); i++) {
-                    if (!(results.get(i) instanceof AppendResult.Committed committed))
-                        throw new ClusterException("A hold of the burst could not be placed: " + results.get(i));
-                    ledger.acknowledged(committed, holds.get(i).events());
-                }
-            }));
+            answers.add(client.async()
+                    .inAnyOrder()
+                    .append(new Group(Condition.NONE, holds))
+                    .thenAccept(results -> {
+                        for (int i = 0; i < holds.size(); i++) {
+                            if (!(results.get(i) instanceof AppendResult.Committed committed))
+                                throw new ClusterException(
+                                        "A hold of the burst could not be placed: " + results.get(i));
+                            ledger.acknowledged(committed, holds.get(i).events());
+                        }
+                    }));
         }
         answers.forEach(CompletableFuture::join);
     }

@@ -76,7 +76,7 @@ final class Crowd {
     void arrive(List<KestrelClient> servers, long openingNanos, Duration timeout) {
         tally.open(openingNanos);
         for (int i = 0; i < servers.size(); i++) {
-            AsyncClient server = servers.get(i).async().withTimeout(timeout);
+            AsyncClient server = servers.get(i).async().inAnyOrder().withTimeout(timeout);
             admit(server, i, servers.size(), openingNanos, openingNanos + timeout.toNanos());
         }
     }

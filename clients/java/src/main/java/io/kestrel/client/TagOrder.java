@@ -1,0 +1,145 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.CallOrder;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a client's appends that share a tag judged in the order of their calls. Each names the unanswered one before it on each of its
+ * tags, and the leader keeps to that. So any number can be under way at once. Only the loop uses it.
+ *
+ * <p>An append is sent again only once its predecessors have been sent again too, or have ended. Otherwise it would be refused again.
+ */
+final class TagOrder {
+    enum Mode {
+        IN_ORDER,
+        /** Its caller waits for the answer, so it needs a place only behind others. */
+        BLOCKING,
+        ANY_ORDER
+    }
+
+    /** An unanswered append. */
+    final class Place {
+        private final AppendCall call;
+        private final long number = nextNumber++;
+        private final List<Link> links = new ArrayList<>();
+
+        /** Of all that this client has sent with an order, which was its latest. 0 if none. */
+        private long sentAs;
+
+        private boolean held;
+
+        private Place(AppendCall call) {
+            this.call = call;
+        }
+
+        void leave() {
+            held = false;
+            for (Link link : links) {
+                if (link.before != null) link.before.after = link.after;
+                if (link.after != null) link.after.before = link.before;
+                else if (link.before != null) lastOfTag.put(link.tag, link.before);
+                else lastOfTag.remove(link.tag);
+            }
+            wakeSuccessors();
+        }
+
+        private void wakeSuccessors() {
+            for (Link link : links) {
+                if (link.after != null && link.after.place.held) wake(link.after.place);
+            }
+        }
+    }
+
+    /** An append's place in the list of one tag. */
+    private static final class Link {
+        final Place place;
+        final String tag;
+
+        @Nullable
+        Link before;
+
+        @Nullable
+        Link after;
+
+        Link(Place place, String tag) {
+            this.place = place;
+            this.tag = tag;
+        }
+    }
+
+    private final Route route;
+    private final Map<String, Link> lastOfTag = new HashMap<>();
+    private final Queue<Place> woken = new ArrayDeque<>();
+    private long nextNumber = new SecureRandom().nextLong();
+    private long sent;
+
+    /** Until the cluster says that it keeps an order, an append waits here for the answers to its predecessors. */
+    private boolean leaderKeepsIt;
+
+    TagOrder(Route route) {
+        this.route = route;
+    }
+
+    void setLeaderKeepsIt(boolean keeps) {
+        leaderKeepsIt = keeps;
+    }
+
+    void enter(AppendCall call) {
+        if (call.mode == Mode.ANY_ORDER || (call.mode == Mode.BLOCKING && lastOfTag.isEmpty())) return;
+        List<String> tags = new ArrayList<>();
+        call.addTagsTo(tags);
+        if (tags.isEmpty() || (call.mode == Mode.BLOCKING && tags.stream().noneMatch(lastOfTag::containsKey))) return;
+        Place place = new Place(call);
+        for (String tag : new LinkedHashSet<>(tags)) {
+            Link link = new Link(place, tag);
+            link.before = lastOfTag.put(tag, link);
+            if (link.before != null) link.before.after = link;
+            place.links.add(link);
+        }
+        call.place = place;
+    }
+
+    /** If so, it is dispatched again when that may have changed. If not, it must be sent now. */
+    boolean holds(AppendCall call) {
+        Place place = call.place;
+        if (place == null) return false;
+        Set<Long> predecessors = new LinkedHashSet<>();
+        place.held = false;
+        for (Link link : place.links) {
+            if (link.before == null) continue;
+            predecessors.add(link.before.place.number);
+            place.held = !leaderKeepsIt
+                    || link.before.place.sentAs <= place.sentAs
+                    || predecessors.size() > CallOrder.MOST_PREDECESSORS;
+            if (place.held) return true;
+        }
+        call.order = leaderKeepsIt ? CallOrder.of(place.number, List.copyOf(predecessors)) : null;
+        if (leaderKeepsIt) {
+            place.sentAs = ++sent;
+            place.wakeSuccessors();
+        }
+        return false;
+    }
+
+    private void wake(Place place) {
+        place.held = false;
+        if (woken.isEmpty()) route.loop.later(this::dispatchWoken);
+        woken.add(place);
+    }
+
+    private void dispatchWoken() {
+        while (!woken.isEmpty()) {
+            AppendCall call = woken.remove().call;
+            if (!call.isDone()) route.dispatch(call);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# Java's asynchronous appends on one tag committed out of order
+
+**Found by** an independent check of the clients (`java-appends-on-one-tag-commit-out-of-order`).
+
+**How it showed.** A release committed before its hold of 100 KB, and small appends overtook each other.
+
+**Cause.** The client ordered only the starts. Large requests, cold look-ups, confirmations by a second voter and resends all take paths of their own.
+
+**Fix.** Each append has a random number, and names the unanswered one before it on each of its tags (`TagOrder`). The leader's serial step holds it until those have been judged in the same epoch
+(`OrderGate`). Everything before that step still runs side by side. After 250 ms it is Refused, and the client sends it again once its predecessors have been sent again, or have ended.
+
+| Option, weighed by argument | Verdict |
+|---|---|
+| One at a time on a tag | A round trip for each use of a promo code. It is only the fallback, until every voter is upgraded. |
+| Send those that wait as a group | One Declined fails the rest, so a sold-out crowd takes a round trip each. |
+| Keep the order on every path in the node | A resend or a change of home would still break it. |
+| One sequence number for each client | A costly append would hold up other tags. |
+| Hold until the deadline | The leader cannot know that a predecessor was Invalid, or answered by the last leader. |
+| **Name the predecessors** | Chosen. |
+
+Python and TypeScript promise no order between calls that are under way together.
+
+**Tests.** `AppendOrderTest`, `FrontsTest.anAppendIsNotJudgedBeforeItsPredecessor`, and the first of `AppendTest`.
+
+**Cost.** A field in requests and bundles, of 8 bytes for each number. The leader remembers up to 32,768. An Invalid append holds up its successors for 250 ms. Blocking appends are not numbered unless
+an asynchronous one is before them. The benchmarks' buyers share a show's tag and have no order, so they use `inAnyOrder()`.
