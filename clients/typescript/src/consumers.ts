@@ -7,8 +7,9 @@ import * as decode from "./decode.js";
 import * as encode from "./encode.js";
 import * as wire from "./generated/kestrel/v1/consumers_pb.js";
 import type { Query, Receipt, StoredEvent } from "./model.js";
+import type { Given } from "./pin.js";
 import { repeat } from "./read.js";
-import { work, type Handler, type WorkOptions } from "./worker.js";
+import { work, type Handler, type WorkerCalls, type WorkOptions } from "./worker.js";
 
 const { method } = wire.Consumers;
 
@@ -50,6 +51,13 @@ export interface ParkedMessage {
   error: string;
 }
 
+interface Asking<O extends DescMessage> {
+  waitMillis?: number;
+  reach?: (reply: MessageShape<O>) => bigint;
+  /** The caller's, in the request. */
+  positions?: Given[];
+}
+
 /**
  * A consumer is a durable position in a query, whose work several processes share. Every call is retried until the
  * client's timeout. It then throws an `UnavailableError`, and may have taken effect.
@@ -65,7 +73,11 @@ export class Consumers {
   async put(name: string, query: Query, options: ConsumerOptions = {}): Promise<void> {
     encode.checkFields("options", options, ["after", "orderBy", "maxAttempts", "ackWithinMillis", "strict"]);
     const after = encode.wholeNumber("after", options.after ?? 0);
-    await this.#ask(method.put, { ...options, name, query: encode.query(query), after, key: encode.newKey() });
+    await this.#ask(
+      method.put,
+      { ...options, name, query: encode.query(query), after, key: encode.newKey() },
+      { positions: [this.cluster.pin.given(query, after, undefined)] },
+    );
   }
 
   /** Forgets its position and its parked messages. */
@@ -90,19 +102,28 @@ export class Consumers {
    * `InvalidError` if there is no such consumer.
    */
   work(consumer: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
-    return work(this, consumer, handler, options, this.closing);
+    const calls: WorkerCalls = {
+      receive: (max, waitMillis) => this.#receive(consumer, { max, waitMillis }),
+      ack: (receipts) => this.ack(consumer, receipts),
+      nack: ({ token }, how) => this.#ask(method.nack, { consumer, receipts: [token], ...how }),
+    };
+    return work(calls, consumer, handler, options, this.closing);
   }
 
   /** Waits up to `waitMillis` for the first message. Each must then be acknowledged or given back. */
   async receive(consumer: string, options: { max?: number; waitMillis?: number } = {}): Promise<Message[]> {
-    const request = { consumer, ...encode.checkFields("options", options, ["max", "waitMillis"]) };
-    const { messages } = await this.#ask(method.receive, request, options.waitMillis, furthestIn);
-    return messages.map(({ receipt, attempt, events }) => ({
+    return (await this.#receive(consumer, encode.checkFields("options", options, ["max", "waitMillis"]))).messages;
+  }
+
+  async #receive(consumer: string, { max, waitMillis }: { max?: number; waitMillis?: number }) {
+    const answer = await this.#ask(method.receive, { consumer, max, waitMillis }, { waitMillis, reach: furthestIn });
+    const messages = answer.messages.map(({ receipt, attempt, events }): Message => ({
       receipt: { consumer, token: receipt },
       attempt,
       position: Number(events[0]?.position),
       events: events.map(decode.event),
     }));
+    return { messages, orderBy: answer.orderBy };
   }
 
   /** Gives, once the others have committed, the receipts that had ended. */
@@ -148,13 +169,12 @@ export class Consumers {
   #ask<I extends DescMessage, O extends DescMessage>(
     call: Method<I, O>,
     request: MessageInitShape<I>,
-    waitMillis = 0,
-    reach: (reply: MessageShape<O>) => bigint = () => 0n,
+    { waitMillis = 0, reach = () => 0n, positions = [] }: Asking<O> = {},
   ): Promise<MessageShape<O>> {
     // A field of the wrong type must throw here, where it is not taken for a fault of the network.
     toBinary<I>(call.input, create<I>(call.input, request));
     const deadline = new Deadline(this.timeout + waitMillis, this.closing);
-    return repeat(this.cluster, call, request, deadline, { positions: [], reach, waitMillis });
+    return repeat(this.cluster, call, request, deadline, { positions, reach, waitMillis });
   }
 }
 

@@ -1,4 +1,5 @@
-import type { Consumers, Message } from "./consumers.js";
+import { BusyKeys } from "./busy-keys.js";
+import type { Message } from "./consumers.js";
 import * as encode from "./encode.js";
 import { UnavailableError } from "./errors.js";
 import type { Receipt } from "./model.js";
@@ -6,6 +7,7 @@ import { resumeTrace } from "./traces.js";
 
 const POLL_MILLIS = 500;
 const LONGEST_RETRY_MILLIS = 300_000;
+const BUSY_KEY_RETRY_MILLIS = 500;
 
 export type Handler = (message: Message) => unknown;
 
@@ -17,9 +19,25 @@ export interface WorkOptions {
   onError?: (error: unknown, message?: Message) => void;
 }
 
+/** What a worker asks of the cluster, for its consumer. */
+export interface WorkerCalls {
+  receive(max: number, waitMillis: number): Promise<{ messages: Message[]; orderBy: string }>;
+  ack(receipts: Receipt[]): Promise<unknown>;
+  nack(receipt: Receipt, how: { error?: string; delayMillis: number; unhandled?: boolean }): Promise<unknown>;
+}
+
+/** Anything can be thrown, and `String` itself throws for some of it. */
+function describe(error: unknown): string {
+  try {
+    return String(error).slice(0, 500);
+  } catch {
+    return `an unprintable ${typeof error}`;
+  }
+}
+
 /** See `Consumers.work`. */
 export async function work(
-  consumers: Consumers,
+  calls: WorkerCalls,
   consumer: string,
   handler: Handler,
   options: WorkOptions,
@@ -30,27 +48,38 @@ export async function work(
     console.warn(`The worker of ${consumer}:`, error);
   };
   const { concurrency = 16, signal } = options;
-  const onError: NonNullable<WorkOptions["onError"]> = options.onError ?? warn;
+  const listener: (error: unknown, message?: Message) => unknown = options.onError ?? warn;
+  const onError = (error: unknown, message?: Message) => {
+    // It may throw, or be async and reject. Either would end the process.
+    new Promise((resolve) => {
+      resolve(listener(error, message));
+    }).catch((failure: unknown) => {
+      warn(`${describe(error)}; onError then failed with ${describe(failure)}`);
+    });
+  };
   if (!Number.isInteger(concurrency) || concurrency < 1) throw new TypeError("concurrency must be at least 1");
 
   // One call is under way at a time, so a busy worker's acknowledgements gather.
   const handled: Receipt[] = [];
   let lastCall: Promise<unknown> = Promise.resolve();
   const acknowledge = (receipt: Receipt) => {
-    if (handled.push(receipt) === 1)
-      lastCall = lastCall.then(() => consumers.ack(consumer, handled.splice(0))).catch(onError);
+    if (handled.push(receipt) === 1) lastCall = lastCall.then(() => calls.ack(handled.splice(0))).catch(onError);
     return lastCall;
   };
 
-  const handle = async (message: Message) => {
+  const busyKeys = new BusyKeys();
+  const handle = async (message: Message, orderBy: string) => {
+    const release = await busyKeys.take(message, orderBy);
+    if (!release)
+      return calls.nack(message.receipt, { unhandled: true, delayMillis: BUSY_KEY_RETRY_MILLIS }).catch(onError);
     try {
       await resumeTrace(message.events[0], () => handler(message));
     } catch (error) {
       onError(error, message);
       const delayMillis = Math.min(1000 * 4 ** (message.attempt - 1), LONGEST_RETRY_MILLIS);
-      return consumers
-        .nack(consumer, [message.receipt], { error: String(error).slice(0, 500), delayMillis })
-        .catch(onError);
+      return calls.nack(message.receipt, { error: describe(error), delayMillis }).catch(onError);
+    } finally {
+      release();
     }
     return acknowledge(message.receipt);
   };
@@ -58,10 +87,10 @@ export async function work(
   const running = new Set<Promise<unknown>>();
   let onRoom: (() => void) | undefined;
   const poll = (max: number) =>
-    consumers.receive(consumer, { max, waitMillis: POLL_MILLIS }).catch((error: unknown) => {
+    calls.receive(max, POLL_MILLIS).catch((error: unknown) => {
       if (!(error instanceof UnavailableError)) throw error;
       if (!closing.aborted) onError(error);
-      return [];
+      return { messages: [], orderBy: "" };
     });
   try {
     while (!signal?.aborted && !closing.aborted) {
@@ -69,8 +98,9 @@ export async function work(
         await new Promise<void>((resolve) => (onRoom = resolve));
         continue;
       }
-      for (const message of await poll(concurrency - running.size)) {
-        const task = handle(message).finally(() => {
+      const { messages, orderBy } = await poll(concurrency - running.size);
+      for (const message of messages) {
+        const task = handle(message, orderBy).finally(() => {
           running.delete(task);
           onRoom?.();
         });

@@ -31,6 +31,14 @@ class Message:
 
 
 @dataclass(frozen=True)
+class Received:
+    """One answer to a worker. A node of the previous release leaves `order_by` empty."""
+
+    messages: list[Message]
+    order_by: str
+
+
+@dataclass(frozen=True)
 class ConsumerStatus:
     """Every message through `position` is settled. `lag_events` are left, and the oldest is `lag_seconds` old."""
 
@@ -75,7 +83,7 @@ class ConsumerCalls:
             strict=strict,
             key=new_key(),
         )
-        yield from self._ask("Put", request, pb.ConsumerChanged)
+        yield from self._ask("Put", request, pb.ConsumerChanged, after=after)
 
     def delete(self, name: str) -> Steps[None]:
         yield from self._ask("Delete", pb.DeleteConsumerRequest(consumer=name, key=new_key()), pb.ConsumerChanged)
@@ -84,18 +92,26 @@ class ConsumerCalls:
         found = (yield from self._ask("List", pb.ListConsumersRequest(), pb.ConsumerList)).consumers
         return [ConsumerStatus(s.consumer.name, s.position, s.lag_events, s.lag_millis / 1000, s.parked) for s in found]
 
-    def receive(self, name: str, most: int, wait: float) -> Steps[list[Message]]:
+    def receive(self, name: str, most: int, wait: float) -> Steps[Received]:
         request = pb.ReceiveRequest(consumer=name, max=most, wait_millis=round(wait * 1000))
-        found = (yield from self._ask("Receive", request, pb.Messages, wait)).messages
-        return [Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found]
+        found = yield from self._ask("Receive", request, pb.Messages, wait)
+        messages = [
+            Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found.messages
+        ]
+        return Received(messages, found.order_by)
 
     def ack(self, name: str, receipts: Sequence[Receipt]) -> Steps[list[Receipt]]:
         request = pb.AckRequest(consumer=name, receipts=[receipt.token for receipt in receipts])
         return [Receipt(name, token) for token in (yield from self._ask("Ack", request, pb.Settled)).stale]
 
-    def nack(self, name: str, receipts: Sequence[Receipt], error: str, delay: float) -> Steps[list[Receipt]]:
+    def nack(
+        self, name: str, receipts: Sequence[Receipt], error: str, delay: float, unhandled: bool = False
+    ) -> Steps[list[Receipt]]:
         tokens = [receipt.token for receipt in receipts]
-        request = pb.NackRequest(consumer=name, receipts=tokens, error=error[:500], delay_millis=round(delay * 1000))
+        error = error.encode(errors="backslashreplace").decode()[:500]
+        request = pb.NackRequest(
+            consumer=name, receipts=tokens, error=error, delay_millis=round(delay * 1000), unhandled=unhandled
+        )
         return [Receipt(name, token) for token in (yield from self._ask("Nack", request, pb.Settled)).stale]
 
     def parked(self, name: str, after: int) -> Steps[list[ParkedMessage]]:
@@ -106,7 +122,9 @@ class ConsumerCalls:
         request = pb.UnparkRequest(consumer=name, position=position, key=new_key())
         return (yield from self._ask(method, request, pb.Unparked)).messages
 
-    def _ask(self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0) -> Steps[AnswerT]:
+    def _ask(
+        self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0, after: int = 0
+    ) -> Steps[AnswerT]:
         cluster = self._cluster
         budget = Budget(self._timeout + wait, patience=1 + wait)
         reason = "the call had no time left"
@@ -114,7 +132,7 @@ class ConsumerCalls:
         while budget.left() and not cluster.closed:
             try:
                 address = yield from cluster.choose(budget)
-                history = cluster.pin.admit_call(made_in, 0)
+                history = cluster.pin.admit_call(made_in, cluster.pin.furthest_stored([after]))
                 reply = yield from cluster.call(address, f"Consumers/{method}", request, budget, history)
             except Setback as setback:
                 reason = str(setback)

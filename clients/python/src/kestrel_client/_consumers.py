@@ -1,29 +1,11 @@
 """Durable consumers, for the blocking and the asyncio client."""
 
-import asyncio
-import logging
 import threading
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent import futures
-from typing import Protocol
 
 from ._consumer_calls import ConsumerCalls, ConsumerStatus, Message, ParkedMessage
-from ._errors import KestrelError, Refused
 from ._model import Query, Receipt
-from ._steps import Steps, T
-from ._traces import resume_trace
-
-_LOG = logging.getLogger("kestrel_client")
-_POLL_SECONDS = 0.5
-_LONGEST_RETRY_SECONDS = 300
-
-
-class _Run(Protocol):
-    def __call__(self, steps: Steps[T]) -> T: ...
-
-
-class _RunAsync(Protocol):
-    def __call__(self, steps: Steps[T]) -> Awaitable[T]: ...
+from ._workers import Run, RunAsync, TaskWorker, ThreadWorker
 
 
 class Consumers:
@@ -32,7 +14,7 @@ class Consumers:
     Every call is retried until the client's timeout. Then it raises `Refused`, but here it may have taken effect.
     """
 
-    def __init__(self, calls: ConsumerCalls, run: _Run) -> None:
+    def __init__(self, calls: ConsumerCalls, run: Run) -> None:
         self._calls = calls
         self._run = run
 
@@ -60,7 +42,7 @@ class Consumers:
 
     def receive(self, name: str, *, most: int = 1, wait: float = 0) -> list[Message]:
         """Waits up to `wait` for the first message. Each must then be acknowledged or given back."""
-        return self._run(self._calls.receive(name, most, wait))
+        return self._run(self._calls.receive(name, most, wait)).messages
 
     def ack(self, name: str, receipts: Sequence[Receipt]) -> list[Receipt]:
         """Returns, once the others have committed, the receipts that had ended."""
@@ -95,32 +77,13 @@ class Consumers:
         A message is acknowledged when the handler returns, and tried again later if it raises. This call waits out any
         outage, and for the handlers that are running. It raises `Invalid` if there is no such consumer.
         """
-        worker = _Worker(self._calls, name, concurrency)
-        acknowledging = threading.Lock()
-
-        def handle(message: Message) -> None:
-            try:
-                with resume_trace(message.events[0]):
-                    _require_finished(handler(message))
-            except Exception as failure:
-                self._run(worker.fail(message, failure))
-            else:
-                worker.handled.append(message.receipt)
-                with acknowledging:
-                    self._run(worker.acknowledge(message))
-
-        running: set[futures.Future[None]] = set()
-        with futures.ThreadPoolExecutor(concurrency, f"kestrel-{name}") as pool:
-            while not (self._calls.closed or (stop and stop.is_set())):
-                patience = _POLL_SECONDS if len(running) == concurrency else 0
-                running = futures.wait(running, patience, futures.FIRST_COMPLETED).not_done
-                running.update(pool.submit(handle, message) for message in self._run(worker.poll(len(running))))
+        ThreadWorker(self._calls, self._run, name, handler, concurrency).work(stop or threading.Event())
 
 
 class AsyncConsumers:
     """`Consumers` for asyncio, with the same methods."""
 
-    def __init__(self, calls: ConsumerCalls, run: _RunAsync) -> None:
+    def __init__(self, calls: ConsumerCalls, run: RunAsync) -> None:
         self._calls = calls
         self._run = run
 
@@ -144,7 +107,7 @@ class AsyncConsumers:
         return await self._run(self._calls.statuses())
 
     async def receive(self, name: str, *, most: int = 1, wait: float = 0) -> list[Message]:
-        return await self._run(self._calls.receive(name, most, wait))
+        return (await self._run(self._calls.receive(name, most, wait))).messages
 
     async def ack(self, name: str, receipts: Sequence[Receipt]) -> list[Receipt]:
         return await self._run(self._calls.ack(name, receipts))
@@ -163,71 +126,4 @@ class AsyncConsumers:
 
     async def work(self, name: str, handler: Callable[[Message], Awaitable[object]], *, concurrency: int = 16) -> None:
         """See `Consumers.work`. Cancel it to stop; it then still waits for the handlers that are running."""
-        worker = _Worker(self._calls, name, concurrency)
-        acknowledging = asyncio.Lock()
-
-        async def handle(message: Message) -> None:
-            try:
-                with resume_trace(message.events[0]):
-                    await handler(message)
-            except Exception as failure:
-                await self._run(worker.fail(message, failure))
-            else:
-                worker.handled.append(message.receipt)
-                async with acknowledging:
-                    await self._run(worker.acknowledge(message))
-
-        running: set[asyncio.Task[None]] = set()
-        try:
-            while not self._calls.closed:
-                if len(running) == concurrency:
-                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-                running = {task for task in running if not task.done()}
-                messages = await self._run(worker.poll(len(running)))
-                running.update(asyncio.create_task(handle(message)) for message in messages)
-        finally:
-            await asyncio.gather(*running)
-
-
-class _Worker:
-    """The calls of one `work`. Whoever has the turn to acknowledge does so for all who wait, so those gather."""
-
-    def __init__(self, calls: ConsumerCalls, name: str, concurrency: int) -> None:
-        if concurrency < 1:
-            raise ValueError(f"concurrency must be at least 1, not {concurrency}")
-        self.handled: list[Receipt] = []
-        self._calls = calls
-        self._name = name
-        self._concurrency = concurrency
-
-    def poll(self, running: int) -> Steps[list[Message]]:
-        try:
-            if running < self._concurrency:
-                return (yield from self._calls.receive(self._name, self._concurrency - running, _POLL_SECONDS))
-        except Refused as failure:
-            if not self._calls.closed:
-                _LOG.warning("The worker of %s cannot receive, and keeps trying: %s", self._name, failure)
-        return []
-
-    def acknowledge(self, own: Message) -> Steps[None]:
-        receipts = self.handled[:]
-        if own.receipt in receipts:
-            del self.handled[: len(receipts)]
-            yield from self._report(self._calls.ack(self._name, receipts))
-
-    def fail(self, message: Message, failure: Exception) -> Steps[None]:
-        text = "Attempt %d at the message of %s at position %d failed."
-        _LOG.warning(text, message.attempt, self._name, message.position, exc_info=failure)
-        delay = min(4 ** min(message.attempt - 1, 5), _LONGEST_RETRY_SECONDS)
-        yield from self._report(self._calls.nack(self._name, [message.receipt], repr(failure), delay))
-
-    def _report(self, call: Steps[list[Receipt]]) -> Steps[None]:
-        try:
-            yield from call
-        except KestrelError as failure:
-            _LOG.warning("Messages of %s may be delivered again: %s", self._name, failure)
-
-
-def _require_finished(result: object) -> None:
-    if isinstance(result, Awaitable):
-        raise TypeError("the handler is async, so it has not run; use AsyncClient")
+        await TaskWorker(self._calls, self._run, name, handler, concurrency).work()

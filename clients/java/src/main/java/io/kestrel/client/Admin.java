@@ -201,9 +201,10 @@ public final class Admin {
                 .setParentDead(vouch.declaresParentDead())
                 .setAll(vouch.all())
                 .build();
-        Loop.await(() -> onLoop(nodes -> statusOf(nodes.get(0), timeout)
-                .thenCompose(first ->
-                        Unary.call(route, first.ofASafeRelease(), AdminGrpc.getVouchMethod(), request, timeout))));
+        ask(
+                nodes -> statusOf(nodes.get(0), timeout).thenApply(Answering::ofASafeRelease),
+                AdminGrpc.getVouchMethod(),
+                request);
     }
 
     /** Has the node at the client's first address read and check all of its data. Allow time for that. */
@@ -247,13 +248,22 @@ public final class Admin {
     }
 
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
-        return Loop.await(() -> onLoop(nodes ->
-                firstToAnswer(nodes).thenCompose(first -> Unary.call(route, first.node(), method, request, timeout))));
+        return ask(nodes -> firstToAnswer(nodes).thenApply(Answering::node), method, request);
     }
 
     private <Q extends MessageLite> void changeVoters(MethodDescriptor<Q, ?> method, Q request) {
-        Loop.await(() -> onLoop(nodes -> firstToAnswer(nodes)
-                .thenCompose(first -> Unary.call(route, first.ofASafeRelease(), method, request, timeout))));
+        ask(nodes -> firstToAnswer(nodes).thenApply(Answering::ofASafeRelease), method, request);
+    }
+
+    /** Finding the node is part of the call's time. */
+    private <Q extends MessageLite, A> A ask(
+            Function<List<Node>, CompletableFuture<Node>> choice, MethodDescriptor<Q, A> method, Q request) {
+        long deadlineNanos = Route.deadline(timeout);
+        return Loop.await(() -> onLoop(
+                deadlineNanos,
+                nodes -> choice.apply(nodes)
+                        .thenCompose(node -> Unary.call(
+                                route, node, method, request, Duration.ofNanos(deadlineNanos - System.nanoTime())))));
     }
 
     private <Q extends MessageLite, A> A askUntilTimeout(MethodDescriptor<Q, A> method, Q request) {
@@ -269,7 +279,7 @@ public final class Admin {
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
             AtomicBoolean sent = new AtomicBoolean();
             try {
-                return Loop.await(() -> onLoop(nodes -> {
+                return Loop.await(() -> onLoop(deadlineNanos, nodes -> {
                     Node node = route.nodeForAppends();
                     if (node == null) throw Failures.unavailable("no node can be reached");
                     boolean hasAlternatives = nodes.size() > 1 && left.compareTo(timeout.dividedBy(2)) > 0;
@@ -279,7 +289,7 @@ public final class Admin {
                             .thenCompose(found -> {
                                 sent.set(true);
                                 beforeSending.run();
-                                return Unary.call(
+                                return Unary.callUnlessSilent(
                                         route, node, method, request, Duration.ofNanos(endNanos - System.nanoTime()));
                             })
                             .whenComplete((answer, failure) -> {
@@ -330,12 +340,13 @@ public final class Admin {
     }
 
     private <T> CompletableFuture<T> onLoop(Function<List<Node>, CompletableFuture<T>> call) {
-        CompletableFuture<List<Node>> nodes = new CompletableFuture<>();
-        CompletableFuture<T> answer = nodes.thenCompose(call);
-        if (!route.loop.later(
-                () -> nodes.complete(route.nodes().stream().limit(5).toList()))) {
-            nodes.completeExceptionally(Failures.unavailable(Route.CLOSED));
-        }
-        return answer;
+        return onLoop(Route.deadline(timeout), call);
+    }
+
+    private <T> CompletableFuture<T> onLoop(long deadlineNanos, Function<List<Node>, CompletableFuture<T>> call) {
+        return LoopCall.submit(
+                route.loop,
+                deadlineNanos,
+                () -> call.apply(route.nodes().stream().limit(5).toList()));
     }
 }

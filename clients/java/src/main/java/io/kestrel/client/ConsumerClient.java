@@ -3,6 +3,7 @@ package io.kestrel.client;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Causes;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
@@ -14,6 +15,7 @@ import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.ConsumerWire;
 import io.kestrel.protocol.ConsumersGrpc;
@@ -25,10 +27,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Defines consumers and works for them. Each call blocks, and is sent again, to other nodes if need be, until the client's timeout. It
@@ -53,7 +58,22 @@ public final class ConsumerClient {
     /** Creates a consumer, unless it exists. Only its {@code maxAttempts} and {@code ackWithin} can change. It takes a token that grants {@code rules}. */
     public void put(ConsumerDefinition consumer) {
         ConsumerLimits.validate(consumer);
+        if (consumer.after().value() > 0) requireOfThisHistory(consumer.after());
         change(ConsumersGrpc.getPutMethod(), ConsumerWire.toWire(consumer));
+    }
+
+    private void requireOfThisHistory(Position given) {
+        UUID madeIn = route.pin.historyOfACall();
+        ask(
+                Route.deadline(timeout),
+                Duration.ZERO,
+                (node, left) -> Unary.ownStatus(route, node, shareOf(left)).thenAccept(status -> {
+                    if (route.discovery() != null)
+                        throw Failures.unavailable(status.node() + " is not ready: " + status.waitingFor());
+                    Invalid objection = route.objectionTo(madeIn, () -> route.pin.furthestStored(Stream.of(given)));
+                    if (objection != null) throw new InvalidRequestException(objection);
+                }),
+                late -> {});
     }
 
     /** Forgets its position and its parked messages. Returns whether it existed. */
@@ -93,23 +113,65 @@ public final class ConsumerClient {
 
     /** Waits up to {@code wait} for the first message. Each must then be acknowledged or given back. */
     public List<ConsumerMessage> receive(String consumer, int max, Duration wait) {
+        return poll(consumer, max, wait).messages();
+    }
+
+    /** An attempt gets all the time that is left, since its messages would be lost with it. */
+    ReceivedMessages poll(String consumer, int max, Duration wait) {
         ConsumerLimits.validateReceive(max, wait);
         var request = ConsumersWire.ReceiveRequest.newBuilder()
                 .setConsumer(consumer)
                 .setMax(max)
-                .setWaitMillis((int) wait.toMillis());
+                .setWaitMillis((int) wait.toMillis())
+                .build();
+        long deadlineNanos = Route.deadline(timeout.plus(wait));
+        Encoded answer = ask(
+                deadlineNanos,
+                wait,
+                (node, left) -> Unary.callUnlessSilent(route, node, MessagesCodec.RECEIVE, request, left),
+                late -> giveBack(consumer, read(consumer, late).messages()));
+        ReceivedMessages received = read(consumer, answer);
         try {
-            Encoded answer = ask(MessagesCodec.RECEIVE, request.build(), wait);
-            List<ConsumerMessage> messages = MessagesCodec.read(consumer, answer);
-            see(messages, AppliedTerm.in(answer.bytes(), answer.length()));
-            return messages;
+            see(received.messages(), answer, deadlineNanos);
+        } catch (UnavailableException heldUp) {
+            route.loop.later(() -> giveBack(consumer, received.messages()));
+            throw heldUp;
+        }
+        return received;
+    }
+
+    private static ReceivedMessages read(String consumer, Encoded answer) {
+        try {
+            return MessagesCodec.read(consumer, answer);
+        } catch (IOException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
+    }
+
+    /** For messages that came too late for their caller. It runs on the loop, and makes one attempt. */
+    private void giveBack(String consumer, List<ConsumerMessage> messages) {
+        Node node = route.nodeForFeed();
+        if (node == null || messages.isEmpty()) return;
+        List<String> tokens =
+                tokens(messages.stream().map(ConsumerMessage::receipt).toList());
+        Unary.call(
+                route,
+                node,
+                ConsumersGrpc.getNackMethod(),
+                ConsumerWire.toWire(consumer, tokens, Nack.UNHANDLED),
+                timeout);
+    }
+
+    private static long appliedTermIn(Encoded answer) {
+        try {
+            return AppliedTerm.in(answer.bytes(), answer.length());
         } catch (IOException malformed) {
             throw new UncheckedIOException(malformed);
         }
     }
 
     /** So that a handler's reads include its message. */
-    private void see(List<ConsumerMessage> messages, long appliedTerm) {
+    private void see(List<ConsumerMessage> messages, Encoded answer, long deadlineNanos) {
         if (messages.isEmpty()) return;
         long furthest = messages.stream()
                 .mapToLong(message -> message.events()
@@ -118,10 +180,11 @@ public final class ConsumerClient {
                         .value())
                 .max()
                 .orElseThrow();
-        onLoop(() -> {
+        long appliedTerm = appliedTermIn(answer);
+        Loop.await(() -> LoopCall.submit(route.loop, deadlineNanos, () -> {
             route.see(furthest, appliedTerm);
             return CompletableFuture.completedFuture(furthest);
-        });
+        }));
     }
 
     /** Returns, once the others have committed, the receipts that had ended. Those include any that an unanswered attempt has used. */
@@ -172,11 +235,7 @@ public final class ConsumerClient {
     }
 
     boolean isClosed() {
-        try {
-            return onLoop(() -> CompletableFuture.completedFuture(route.isClosed()));
-        } catch (UnavailableException loopHasEnded) {
-            return true;
-        }
+        return route.isClosed() || route.loop.eventLoop.isShuttingDown();
     }
 
     private static ConsumersWire.UnparkRequest.Builder unpark(String consumer) {
@@ -208,19 +267,30 @@ public final class ConsumerClient {
     }
 
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {
-        return ask(method, request, Duration.ZERO);
+        return ask(
+                Route.deadline(timeout),
+                Duration.ZERO,
+                (node, left) -> Unary.callUnlessSilent(route, node, method, request, shareOf(left)),
+                late -> {});
     }
 
-    /** It prefers a follower, as subscriptions do, since the node that is asked reads the events. */
-    private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request, Duration wait) {
+    /** Of an attempt that is safe to repeat. A node whose disk hangs still answers pings. */
+    private Duration shareOf(Duration left) {
+        Duration share = timeout.dividedBy(route.triesAgain() && route.nodes().size() > 1 ? 3 : 1);
+        return left.compareTo(share) < 0 ? left : share;
+    }
+
+    /** @param call makes one attempt, on the loop, within the time that is left */
+    private <A> A ask(
+            long deadlineNanos,
+            Duration wait,
+            BiFunction<Node, Duration, CompletableFuture<A>> call,
+            Consumer<A> onLateAnswer) {
         long beganNanos = System.nanoTime();
-        long deadlineNanos = Route.deadline(timeout.plus(wait));
         while (true) {
-            Duration within = Duration.ofNanos(Math.min(
-                    deadlineNanos - System.nanoTime(),
-                    timeout.dividedBy(route.triesAgain() ? 3 : 1).plus(wait).toNanos()));
             try {
-                return onLoop(() -> attempt(method, request, within, beganNanos));
+                return Loop.await(() -> LoopCall.submit(
+                        route.loop, deadlineNanos, () -> attempt(call, deadlineNanos, beganNanos), onLateAnswer));
             } catch (UnavailableException e) {
                 long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
                 if (!route.triesAgain()
@@ -231,23 +301,15 @@ public final class ConsumerClient {
         }
     }
 
-    private <Q extends MessageLite, A> CompletableFuture<A> attempt(
-            MethodDescriptor<Q, A> method, Q request, Duration within, long beganNanos) {
+    /** It prefers a follower, as subscriptions do, since the node that is asked reads the events. */
+    private <A> CompletableFuture<A> attempt(
+            BiFunction<Node, Duration, CompletableFuture<A>> call, long deadlineNanos, long beganNanos) {
         Node node = route.nodeForFeed();
         if (node == null) throw Failures.unavailable("no node can be reached");
-        return Unary.call(route, node, method, request, within).whenComplete((answer, failure) -> {
-            boolean unavailable = failure != null && Causes.unwrap(failure) instanceof UnavailableException;
-            if (unavailable && System.nanoTime() - beganNanos > PATIENCE_NANOS) route.avoid(node);
-        });
-    }
-
-    private <T> T onLoop(Supplier<CompletableFuture<T>> work) {
-        return Loop.await(() -> {
-            CompletableFuture<Void> turn = new CompletableFuture<>();
-            CompletableFuture<T> answer = turn.thenCompose(begun -> work.get());
-            if (!route.loop.later(() -> turn.complete(null)))
-                turn.completeExceptionally(Failures.unavailable(Route.CLOSED));
-            return answer;
-        });
+        return call.apply(node, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+                .whenComplete((answer, failure) -> {
+                    boolean unavailable = failure != null && Causes.unwrap(failure) instanceof UnavailableException;
+                    if (unavailable && System.nanoTime() - beganNanos > PATIENCE_NANOS) route.avoid(node);
+                });
     }
 }

@@ -4,14 +4,17 @@ import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -34,10 +37,11 @@ public final class ConsumerWorker implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(500);
     /** Beyond its free threads, it asks for as many messages as it has lately handled in this time. */
     private static final long LOOK_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    /** Messages are given back if none has found a free thread for so long. */
+    /** A message is given back if it has found no free thread for so long. */
     private static final long LONGEST_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long LONGEST_RETRY_SECONDS = 300;
+    private static final Nack KEY_IS_BUSY = new Nack(false, "", Duration.ofMillis(500));
 
     /** It is called on several threads at once, but never for two messages with an order key in common. */
     public interface Handler {
@@ -47,22 +51,27 @@ public final class ConsumerWorker implements AutoCloseable {
     /** @param nack null to acknowledge */
     private record Finished(Receipt receipt, @Nullable Nack nack) {}
 
+    private record Waiting(ConsumerMessage message, String orderBy, long sinceNanos) {}
+
     private final ConsumerClient client;
     private final String consumer;
     private final int concurrency;
     private final Handler handler;
     private final List<Thread> threads = new ArrayList<>();
+    private final BusyKeys busyKeys = new BusyKeys();
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition roomMade = lock.newCondition();
     private final Condition messageCame = lock.newCondition();
     private final Condition messageFinished = lock.newCondition();
-    private final Queue<ConsumerMessage> waiting = new ArrayDeque<>();
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final List<Receipt> handled = new ArrayList<>();
     private final Map<Nack, List<Receipt>> failed = new LinkedHashMap<>();
     private int running;
     private boolean receives = true;
-    private long lastStartNanos;
+    /** Not with only one attempt, or a crash would park messages that it has not begun on. */
+    private boolean looksAhead;
+
     private long periodStartNanos = System.nanoTime();
     private int handledThisPeriod;
     private int handledLastPeriod;
@@ -122,7 +131,8 @@ public final class ConsumerWorker implements AutoCloseable {
         } finally {
             locked(() -> {
                 receives = false;
-                giveBackWaiting();
+                giveBackOlderThan(0);
+                messageFinished.signal();
                 messageCame.signalAll();
                 return 0;
             });
@@ -132,7 +142,7 @@ public final class ConsumerWorker implements AutoCloseable {
     @SuppressWarnings("WaitNotInLoop") // Its caller has the loop.
     private int awaitRoom() throws InterruptedException {
         if (room() <= 0) roomMade.awaitNanos(LOOK_AHEAD_NANOS);
-        if (running == concurrency && System.nanoTime() - lastStartNanos > LONGEST_STALL_NANOS) giveBackWaiting();
+        if (running == concurrency) giveBackOlderThan(LONGEST_STALL_NANOS);
         return Math.min(room(), ConsumerLimits.MESSAGES);
     }
 
@@ -146,17 +156,21 @@ public final class ConsumerWorker implements AutoCloseable {
             periodStartNanos += ageNanos;
         }
         if (handled.size() >= ConsumerLimits.MESSAGES) return 0;
-        return concurrency + Math.max(handledThisPeriod, handledLastPeriod) - running - waiting.size() - failed.size();
+        int ahead = looksAhead ? Math.max(handledThisPeriod, handledLastPeriod) : 0;
+        return concurrency + ahead - running - waiting.size() - failed.size();
     }
 
     private void receive(int room) {
         try {
-            List<ConsumerMessage> messages = client.receive(consumer, room, POLL);
+            ReceivedMessages received = client.poll(consumer, room, POLL);
+            long nowNanos = System.nanoTime();
             if (problem != null) LOG.info("The worker of {} receives again.", consumer);
             problem = null;
             locked(() -> {
+                looksAhead = received.maxAttempts() != 1;
+                received.messages().forEach(message -> waiting.add(new Waiting(message, received.orderBy(), nowNanos)));
                 messageCame.signal();
-                return waiting.addAll(messages);
+                return 0;
             });
         } catch (RuntimeException failure) {
             if (client.isClosed()) {
@@ -170,9 +184,11 @@ public final class ConsumerWorker implements AutoCloseable {
         }
     }
 
-    private void giveBackWaiting() {
-        while (!waiting.isEmpty()) finish(new Finished(waiting.remove().receipt(), Nack.UNHANDLED));
-        messageFinished.signal();
+    private void giveBackOlderThan(long ageNanos) {
+        while (!waiting.isEmpty() && System.nanoTime() - waiting.element().sinceNanos() >= ageNanos) {
+            finish(new Finished(waiting.remove().message().receipt(), Nack.UNHANDLED));
+            messageFinished.signal();
+        }
     }
 
     private boolean finish(Finished one) {
@@ -181,9 +197,9 @@ public final class ConsumerWorker implements AutoCloseable {
     }
 
     private void handleAll() {
-        for (Optional<ConsumerMessage> next = locked(this::take); next.isPresent(); next = locked(this::take)) {
+        for (Optional<Waiting> next = locked(this::take); next.isPresent(); next = locked(this::take)) {
             long beganNanos = System.nanoTime();
-            Finished outcome = handle(next.get());
+            Finished outcome = handleInOrder(next.get());
             boolean isQuick = outcome.nack() == null && System.nanoTime() - beganNanos < LOOK_AHEAD_NANOS;
             locked(() -> {
                 running--;
@@ -195,14 +211,23 @@ public final class ConsumerWorker implements AutoCloseable {
         }
     }
 
-    private Optional<ConsumerMessage> take() {
+    private Optional<Waiting> take() {
         while (waiting.isEmpty() && receives) messageCame.awaitUninterruptibly();
         if (waiting.isEmpty()) return Optional.empty();
         // Each thread wakes the next, so quick handlers wake few.
         if (waiting.size() > 1) messageCame.signal();
         running++;
-        lastStartNanos = System.nanoTime();
         return Optional.of(waiting.remove());
+    }
+
+    private Finished handleInOrder(Waiting next) {
+        Set<Object> keys = BusyKeys.of(next.message(), next.orderBy());
+        if (!busyKeys.take(keys)) return new Finished(next.message().receipt(), KEY_IS_BUSY);
+        try {
+            return handle(next.message());
+        } finally {
+            busyKeys.release(keys);
+        }
     }
 
     @SuppressWarnings("try")
@@ -211,17 +236,25 @@ public final class ConsumerWorker implements AutoCloseable {
             handler.handle(message);
             return new Finished(message.receipt(), null);
         } catch (Throwable failure) {
-            LOG.warn(
-                    "Attempt {} at the message of {} at position {} failed.",
-                    message.attempt(),
-                    consumer,
-                    message.position(),
-                    failure);
             long seconds = (long) Math.min(Math.pow(4, message.attempt() - 1.0), LONGEST_RETRY_SECONDS);
-            return new Finished(message.receipt(), Nack.failed(failure.toString(), Duration.ofSeconds(seconds)));
+            return new Finished(
+                    message.receipt(), Nack.failed(logAndDescribe(message, failure), Duration.ofSeconds(seconds)));
         } finally {
             // Or it would fail the next message too.
             Thread.interrupted();
+        }
+    }
+
+    /** It never throws, although an exception's own methods may. */
+    private String logAndDescribe(ConsumerMessage message, Throwable failure) {
+        String text = "Attempt {} at the message of {} at position {} failed";
+        try {
+            LOG.warn(text + ".", message.attempt(), consumer, message.position(), failure);
+            return Objects.requireNonNull(failure.toString());
+        } catch (Throwable unprintable) {
+            String type = failure.getClass().getName();
+            LOG.warn(text + " with a {}.", message.attempt(), consumer, message.position(), type);
+            return type;
         }
     }
 

@@ -29,35 +29,49 @@ final class Unary {
     /** One attempt, which only a node of the client's history serves. It must be made on the loop, and completes there. */
     static <Q extends MessageLite, A> CompletableFuture<A> call(
             Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
-        if (route.discovery() == null) return pinned(route, node, method, request, timeout);
+        return call(route, node, method, request, timeout, false);
+    }
+
+    /** For a call that can be made again elsewhere. It fails early if the node answers not even a ping. */
+    static <Q extends MessageLite, A> CompletableFuture<A> callUnlessSilent(
+            Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
+        return call(route, node, method, request, timeout, true);
+    }
+
+    private static <Q extends MessageLite, A> CompletableFuture<A> call(
+            Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout, boolean leavesSilence) {
+        if (route.discovery() == null) return pinned(route, node, method, request, timeout, leavesSilence);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        return ownStatus(route, node, timeout).thenCompose(status -> {
+        // Until the cluster is found, no node is pinged.
+        Duration forStatus = leavesSilence && route.nodes().size() > 1 ? timeout.dividedBy(3) : timeout;
+        return ownStatus(route, node, forStatus).thenCompose(status -> {
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
             return route.discovery() == null
-                    ? pinned(route, node, method, request, left)
-                    : call(route, node, status.history(), method, request, left);
+                    ? pinned(route, node, method, request, left, leavesSilence)
+                    : call(route, node, status.history(), method, request, left, leavesSilence);
         });
     }
 
     /** A node that turns a call away for its history has not acted on it, so it is made again if the client has moved on. */
     private static <Q extends MessageLite, A> CompletableFuture<A> pinned(
-            Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout) {
+            Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout, boolean leavesSilence) {
         Invalid objection = route.pin.objectionToCalls();
         if (objection != null) return CompletableFuture.failedFuture(new InvalidRequestException(objection));
         UUID history = route.history();
-        return call(route, node, history, method, request, timeout).exceptionallyCompose(failure -> {
-            if (!Failures.isOtherHistory(failure)) return CompletableFuture.failedFuture(failure);
-            route.avoid(node);
-            return route.isStray(node)
-                    .thenCompose(stray -> route.pin.isPinned(history)
-                            ? CompletableFuture.failedFuture(stray ? Failures.ofAStray(node) : failure)
-                            : pinned(route, node, method, request, timeout));
-        });
+        return call(route, node, history, method, request, timeout, leavesSilence)
+                .exceptionallyCompose(failure -> {
+                    if (!Failures.isOtherHistory(failure)) return CompletableFuture.failedFuture(failure);
+                    route.avoid(node);
+                    return route.isStray(node)
+                            .thenCompose(stray -> route.pin.isPinned(history)
+                                    ? CompletableFuture.failedFuture(stray ? Failures.ofAStray(node) : failure)
+                                    : pinned(route, node, method, request, timeout, leavesSilence));
+                });
     }
 
     /** Of any node, whatever its history. */
     static CompletableFuture<NodeStatus> status(Route route, Node node, Duration timeout) {
-        return call(route, node, null, AdminGrpc.getStatusMethod(), STATUS, timeout)
+        return call(route, node, null, AdminGrpc.getStatusMethod(), STATUS, timeout, false)
                 .thenApply(StatusWire::fromWire);
     }
 
@@ -65,7 +79,7 @@ final class Unary {
     static CompletableFuture<NodeStatus> ownStatus(Route route, Node node, Duration timeout) {
         Discovery discovery = route.discovery();
         if (discovery == null)
-            return pinned(route, node, AdminGrpc.getStatusMethod(), STATUS, timeout)
+            return pinned(route, node, AdminGrpc.getStatusMethod(), STATUS, timeout, false)
                     .thenApply(StatusWire::fromWire)
                     .thenApply(status -> {
                         // The client may have moved on meanwhile.
@@ -90,10 +104,22 @@ final class Unary {
             @Nullable UUID history,
             MethodDescriptor<Q, A> method,
             Q request,
-            Duration timeout) {
+            Duration timeout,
+            boolean leavesSilence) {
         if (route.isClosed()) return CompletableFuture.failedFuture(Failures.unavailable(Route.CLOSED));
         CompletableFuture<A> answer = new CompletableFuture<>();
+        Runnable giveUp =
+                () -> answer.completeExceptionally(Failures.unavailable(node.address + " did not answer in time"));
+        var watch = new SilenceWatch(route, node, () -> {
+            route.avoid(node);
+            giveUp.run();
+        });
         Stream.Listener listener = new Stream.Listener() {
+            @Override
+            public void onProgress() {
+                watch.onProgress();
+            }
+
             @Override
             public void onMessage(byte[] message, int length) {
                 node.answered();
@@ -110,12 +136,13 @@ final class Unary {
         };
         Stream stream = node.call(method, history, timeout, listener);
         stream.sendOnly(request.toByteArray());
-        Runnable giveUp = () -> {
-            stream.cancel();
-            answer.completeExceptionally(Failures.unavailable(node.address + " did not answer in time"));
-        };
         Future<?> timer = route.loop.eventLoop.schedule(giveUp, timeout.toNanos(), TimeUnit.NANOSECONDS);
-        answer.whenComplete((value, failure) -> timer.cancel(false));
+        Future<?> pings = leavesSilence ? watch.start() : null;
+        answer.whenComplete((value, failure) -> {
+            timer.cancel(false);
+            if (pings != null) pings.cancel(false);
+            if (failure != null) stream.cancel();
+        });
         return answer;
     }
 }

@@ -20,6 +20,8 @@ import io.kestrel.model.Selection;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.ConsumersGrpc;
+import io.kestrel.protocol.ConsumersWire;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.StoreGrpc;
@@ -54,6 +56,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
 
     /** How the next changes of a rule end. */
     final Queue<Throwable> ruleChangeFailures = new ConcurrentLinkedQueue<>();
+
+    /** Runs as a call for messages, or for the busiest tags, arrives. */
+    volatile Runnable onUnaryCall = () -> {};
 
     volatile boolean voter = true;
     volatile String zone = "";
@@ -94,6 +99,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     .maxConcurrentCallsPerConnection(cluster.mostStreams)
                     .addService(this)
                     .addService(new StatusService())
+                    .addService(new ConsumerService())
                     .build()
                     .start();
         } catch (IOException e) {
@@ -292,7 +298,26 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
         });
     }
 
+    private <A> void answerUnlessFrozen(A answer, StreamObserver<A> out) {
+        onUnaryCall.run();
+        if (frozen) return;
+        out.onNext(answer);
+        out.onCompleted();
+    }
+
+    private final class ConsumerService extends ConsumersGrpc.ConsumersImplBase {
+        @Override
+        public void receive(ConsumersWire.ReceiveRequest request, StreamObserver<ConsumersWire.Messages> out) {
+            answerUnlessFrozen(ConsumersWire.Messages.getDefaultInstance(), out);
+        }
+    }
+
     private final class StatusService extends AdminGrpc.AdminImplBase {
+        @Override
+        public void top(AdminWire.TopRequest request, StreamObserver<AdminWire.TopReport> out) {
+            answerUnlessFrozen(AdminWire.TopReport.getDefaultInstance(), out);
+        }
+
         @Override
         public void changeRule(AdminWire.RuleChange request, StreamObserver<AdminWire.RuleChanged> out) {
             out.onError(ruleChangeFailures.remove());

@@ -65,6 +65,7 @@ class ConsumerCommitTest {
             await(() -> {
                 consumers
                         .receive("mail", MESSAGES, Duration.ofSeconds(1), caller())
+                        .messages()
                         .forEach(message -> receipts.add(message.receipt().token()));
                 return receipts.size() == MESSAGES;
             });
@@ -148,7 +149,9 @@ class ConsumerCommitTest {
     private static List<ConsumerMessage> receive(Consumers consumers, int atLeast) {
         List<ConsumerMessage> messages = new ArrayList<>();
         await(() -> {
-            messages.addAll(consumers.receive("mail", atLeast, Duration.ofSeconds(1), caller()));
+            messages.addAll(consumers
+                    .receive("mail", atLeast, Duration.ofSeconds(1), caller())
+                    .messages());
             return messages.size() >= atLeast;
         });
         return messages;

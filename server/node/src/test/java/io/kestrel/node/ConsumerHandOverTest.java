@@ -140,7 +140,8 @@ class ConsumerHandOverTest {
 
     private static ConsumerMessage next(Consumers consumers, Caller caller) {
         List<ConsumerMessage> messages = new ArrayList<>();
-        awaitAnswer(() -> messages.addAll(consumers.receive("mail", 1, WAIT, caller)));
+        awaitAnswer(
+                () -> messages.addAll(consumers.receive("mail", 1, WAIT, caller).messages()));
         return messages.getFirst();
     }
 

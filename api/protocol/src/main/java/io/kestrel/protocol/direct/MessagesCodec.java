@@ -6,6 +6,7 @@ import static io.kestrel.protocol.direct.ProtoReader.VARINT;
 import io.grpc.MethodDescriptor;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import io.kestrel.protocol.ConsumersGrpc;
 import io.kestrel.protocol.ConsumersWire;
 import java.io.IOException;
@@ -23,7 +24,8 @@ public final class MessagesCodec {
 
     private MessagesCodec() {}
 
-    public static Encoded write(List<ConsumerMessage> messages) {
+    public static Encoded write(ReceivedMessages received) {
+        List<ConsumerMessage> messages = received.messages();
         int expectedBytes = 0;
         for (ConsumerMessage message : messages)
             expectedBytes += TYPICAL_RECEIPT_BYTES + EventCodec.expectedBytes(message.events());
@@ -38,17 +40,25 @@ public final class MessagesCodec {
             EventCodec.write(out, ConsumersWire.Message.EVENTS_FIELD_NUMBER, 0, message.events());
             out.end(mark);
         }
+        out.text(ConsumersWire.Messages.ORDER_BY_FIELD_NUMBER, received.orderBy());
+        out.number(ConsumersWire.Messages.MAX_ATTEMPTS_FIELD_NUMBER, received.maxAttempts());
         return out.finish();
     }
 
-    public static List<ConsumerMessage> read(String consumer, Encoded answer) throws IOException {
+    public static ReceivedMessages read(String consumer, Encoded answer) throws IOException {
         List<ConsumerMessage> messages = new ArrayList<>();
+        String orderBy = "";
+        int maxAttempts = 0;
         for (ProtoReader in = new ProtoReader(answer.bytes(), answer.length()); in.hasMore(); ) {
             int tag = in.tag();
-            if (tag == (ConsumersWire.Messages.MESSAGES_FIELD_NUMBER << 3 | SIZED)) messages.add(message(consumer, in));
-            else in.skip(tag);
+            switch (tag) {
+                case ConsumersWire.Messages.MESSAGES_FIELD_NUMBER << 3 | SIZED -> messages.add(message(consumer, in));
+                case ConsumersWire.Messages.ORDER_BY_FIELD_NUMBER << 3 | SIZED -> orderBy = in.text();
+                case ConsumersWire.Messages.MAX_ATTEMPTS_FIELD_NUMBER << 3 | VARINT -> maxAttempts = (int) in.number();
+                default -> in.skip(tag);
+            }
         }
-        return messages;
+        return new ReceivedMessages(messages, orderBy, maxAttempts);
     }
 
     private static ConsumerMessage message(String consumer, ProtoReader in) throws IOException {

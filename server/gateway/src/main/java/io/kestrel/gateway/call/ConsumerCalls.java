@@ -10,6 +10,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Nack;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.model.ReceivedMessages;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.api.Caller;
@@ -68,7 +69,7 @@ public final class ConsumerCalls {
      *
      * @param answer sends the messages to the worker
      */
-    public void receive(String consumer, int max, Duration wait, Consumer<List<ConsumerMessage>> answer) {
+    public void receive(String consumer, int max, Duration wait, Consumer<ReceivedMessages> answer) {
         ConsumerLimits.validateReceive(max, wait);
         allowed(consumer, Consistency.ANY);
         long timeoutNanos = caller.nanosLeft();
@@ -82,11 +83,11 @@ public final class ConsumerCalls {
             // A shutdown waits for one question, or the leader would deal to a node that has gone.
             admission.admit();
             try {
-                List<ConsumerMessage> messages = store.receive(
+                ReceivedMessages received = store.receive(
                         consumer, max, Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())), asking);
-                requireWanted(consumer, messages);
-                if (messages.isEmpty() && System.nanoTime() - untilNanos < 0) continue;
-                handOver(consumer, messages, answer);
+                requireWanted(consumer, received.messages());
+                if (received.messages().isEmpty() && System.nanoTime() - untilNanos < 0) continue;
+                handOver(consumer, received, answer);
                 return;
             } finally {
                 admission.markAnswered();
@@ -104,15 +105,15 @@ public final class ConsumerCalls {
         }
     }
 
-    private void handOver(String consumer, List<ConsumerMessage> messages, Consumer<List<ConsumerMessage>> answer) {
+    private void handOver(String consumer, ReceivedMessages received, Consumer<ReceivedMessages> answer) {
         try {
-            answer.accept(messages);
+            answer.accept(received);
         } catch (RuntimeException unsent) {
-            store.giveBack(consumer, messages);
+            store.giveBack(consumer, received.messages());
             throw unsent;
         }
         // A node that is closing may cut the answer off.
-        if (!scoped.admission().isClosing()) store.confirmHandOver(consumer, messages);
+        if (!scoped.admission().isClosing()) store.confirmHandOver(consumer, received.messages());
     }
 
     /** @param nack null to acknowledge */

@@ -72,7 +72,7 @@ final class ConsumerService {
                         request.getConsumer(),
                         max,
                         Duration.ofMillis(request.getWaitMillis()),
-                        messages -> out.accept(MessagesCodec.write(messages)));
+                        received -> out.accept(MessagesCodec.write(received)));
     }
 
     private static ConsumersWire.Settled nack(ConsumersWire.NackRequest request, Call call) {

@@ -74,7 +74,7 @@ final class ConsumerRoutes {
                         nameIn(request),
                         wanted.max(),
                         wanted.patience(),
-                        messages -> sendList(response, "messages", messages, ConsumerJson::write));
+                        received -> sendList(response, "messages", received.messages(), ConsumerJson::write));
     }
 
     private static List<String> ack(Request request, ConsumerCalls calls) {

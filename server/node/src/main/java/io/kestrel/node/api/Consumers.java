@@ -9,6 +9,7 @@ import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +46,7 @@ public interface Consumers {
      * It waits for a fraction of a second at most, so that a caller can find out between calls whether its client is still there. The
      * caller must then {@link #confirmHandOver} or {@link #giveBack}.
      */
-    List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller);
+    ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller);
 
     /** These have been sent to the worker, so its time runs, and they cost an attempt if it runs out. This neither blocks nor fails. */
     void confirmHandOver(String consumer, List<ConsumerMessage> messages);

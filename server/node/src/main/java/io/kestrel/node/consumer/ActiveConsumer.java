@@ -102,13 +102,18 @@ final class ActiveConsumer {
                 exhaustedBytes = next.demand().largestEventBytes();
             } else {
                 each.remove();
-                next.answer().complete(new Offer(dealt, 0));
+                next.answer().complete(offer(dealt, 0));
             }
         }
     }
 
+    private Offer offer(List<Dealt> dealt, long tooLarge) {
+        ConsumerDefinition definition = dispatcher == null ? firstDefinition : dispatcher.definition();
+        return new Offer(dealt, tooLarge, definition.orderBy(), definition.maxAttempts());
+    }
+
     private Offer nothingFor(Demand demand) {
-        return new Offer(List.of(), dispatcher == null ? 0 : dispatcher.tooLargeFor(demand));
+        return offer(List.of(), dispatcher == null ? 0 : dispatcher.tooLargeFor(demand));
     }
 
     /**

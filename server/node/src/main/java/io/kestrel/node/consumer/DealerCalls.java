@@ -104,7 +104,7 @@ final class DealerCalls {
                 .flag();
     }
 
-    /** The last number of the call, and that of its answer, lie where protocol 4 does not look. */
+    /** The last number of the call, and all that follows the messages in its answer, lie where protocol 4 does not look. */
     Offer receive(String consumer, Demand demand, long waitNanos, Caller caller) {
         Decoder in = link.call(
                 new Encoder()
@@ -125,7 +125,7 @@ final class DealerCalls {
             dealt.add(new Dealt(new EventPositions(positions), serial + numbers.next(), attempt, eventBytes));
         }
         leaderRenews = in.hasMore();
-        return new Offer(dealt, in.hasMore() ? in.number() : 0);
+        return in.hasMore() ? new Offer(dealt, in.number(), in.text(), (int) in.number()) : new Offer(dealt, 0, "", 0);
     }
 
     private static CompletableFuture<Offer> answerReceive(Dealer dealer, Decoder in, long deadlineNanos) {
@@ -148,7 +148,12 @@ final class DealerCalls {
             for (int i = 0; i < positions.length; i++) numbers.add(positions[i] - (i == 0 ? 0 : positions[0]));
             numbers.add(one.serial() - serial);
         }
-        return new Encoder().number(serial).bytes(numbers.take()).number(offer.tooLarge());
+        return new Encoder()
+                .number(serial)
+                .bytes(numbers.take())
+                .number(offer.tooLarge())
+                .text(offer.orderBy())
+                .number(offer.maxAttempts());
     }
 
     /** Gives the numbers, in the list, of the receipts that had ended. */

@@ -227,6 +227,10 @@ final class Dispatcher {
         return departures;
     }
 
+    ConsumerDefinition definition() {
+        return definition;
+    }
+
     long frontier() {
         return frontier;
     }

@@ -4,6 +4,7 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Position;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.AnswerSize;
@@ -40,7 +41,7 @@ final class MessageFetcher {
         this.reads = reads;
     }
 
-    List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller) {
+    ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller) {
         long largestBytes = caller.charge().mostGrowth() / AnswerSize.COPIES;
         var demand = new Demand(max, Math.min(ANSWER_BYTES, largestBytes), largestBytes, true);
         while (true) {
@@ -48,18 +49,18 @@ final class MessageFetcher {
             long waitNanos = Math.min(Math.min(wait.toNanos(), LONGEST_WAIT.toNanos()), caller.nanosLeft() / 4);
             Offer offer = leader.receive(consumer, demand, waitNanos, caller);
             if (offer.tooLarge() != 0) throw tooLarge(offer.tooLarge());
-            if (offer.dealt().isEmpty()) return List.of();
+            if (offer.dealt().isEmpty()) return offer.with(List.of());
             try {
                 List<Dealt> reached = keepReached(consumer, offer.dealt(), caller);
                 if (!reached.isEmpty()) {
                     List<ConsumerMessage> messages = read(consumer, reached, caller);
-                    if (System.nanoTime() - askedNanos < Offer.TRANSIT_NANOS) return messages;
+                    if (System.nanoTime() - askedNanos < Offer.TRANSIT_NANOS) return offer.with(messages);
                     // They may have gone to other workers meanwhile, and later ones on their keys too.
                     BitSet stale = leader.renew(consumer, Dealt.leases(reached), caller);
-                    return IntStream.range(0, messages.size())
+                    return offer.with(IntStream.range(0, messages.size())
                             .filter(i -> !stale.get(i))
                             .mapToObj(messages::get)
-                            .toList();
+                            .toList());
                 }
             } catch (RuntimeException failure) {
                 leader.giveBack(consumer, Dealt.leases(offer.dealt()));

@@ -14,6 +14,7 @@ import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
@@ -103,7 +104,7 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public List<ConsumerMessage> receive(String consumer, int max, Duration wait, Caller caller) {
+    public ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller) {
         return fetcher.receive(consumer, max, wait, caller);
     }
 

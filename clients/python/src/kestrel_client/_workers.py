@@ -1,0 +1,273 @@
+"""What `work` does, on threads or with asyncio.
+
+Both receive apart from their caller. So Ctrl-C or a cancellation never cuts off an answer that has messages in it.
+"""
+
+import asyncio
+import contextlib
+import logging
+import queue
+import threading
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from ._consumer_calls import ConsumerCalls, Message
+from ._errors import Refused
+from ._model import Receipt
+from ._steps import Steps, T
+from ._traces import resume_trace
+
+_LOG = logging.getLogger("kestrel_client")
+_POLL_SECONDS = 0.5
+_LONGEST_RETRY_SECONDS = 300
+# Enough for a handler to return whose append has just acknowledged its message.
+_BUSY_KEY_WAIT_SECONDS = 0.1
+_BUSY_KEY_RETRY_SECONDS = 0.5
+
+
+class Run(Protocol):
+    def __call__(self, steps: Steps[T]) -> T: ...
+
+
+class RunAsync(Protocol):
+    def __call__(self, steps: Steps[T]) -> Awaitable[T]: ...
+
+
+@dataclass(frozen=True)
+class _Job:
+    """A message, with its position and its order keys."""
+
+    message: Message
+    keys: set[int | str]
+
+
+class _Worker:
+    """The calls of one `work`. Whoever has the turn to acknowledge does so for all who wait, so those gather."""
+
+    def __init__(self, calls: ConsumerCalls, name: str, concurrency: int) -> None:
+        if concurrency < 1:
+            raise ValueError(f"concurrency must be at least 1, not {concurrency}")
+        self._calls = calls
+        self._name = name
+        self._concurrency = concurrency
+        self._handled: list[Receipt] = []
+        # The keys of the running handlers. The leader keeps the order only until their receipts end.
+        self._busy: set[int | str] = set()
+        self._interrupted = False
+
+    def _goes_on(self) -> bool:
+        return not (self._interrupted or self._calls.closed)
+
+    def _poll(self, most: int) -> Steps[list[_Job]]:
+        try:
+            received = yield from self._calls.receive(self._name, most, _POLL_SECONDS)
+        except Refused as failure:
+            if not self._calls.closed:
+                _LOG.warning("The worker of %s cannot receive, and keeps trying: %s", self._name, failure)
+            return []
+        if self._interrupted and received.messages:
+            yield from self._give_back(received.messages, 0)
+            return []
+        return [_Job(message, _keys_of(message, received.order_by)) for message in received.messages]
+
+    def _acknowledge(self, own: Message) -> Steps[None]:
+        receipts = self._handled[:]
+        if own.receipt in receipts:
+            del self._handled[: len(receipts)]
+            yield from self._report(self._calls.ack(self._name, receipts))
+
+    def _fail(self, message: Message, failure: BaseException) -> Steps[None]:
+        text = "Attempt %d at the message of %s at position %d failed."
+        _LOG.warning(text, message.attempt, self._name, message.position, exc_info=failure)
+        delay = min(4 ** min(message.attempt - 1, 5), _LONGEST_RETRY_SECONDS)
+        yield from self._report(self._calls.nack(self._name, [message.receipt], _describe(failure), delay))
+
+    def _give_back(self, messages: list[Message], delay: float) -> Steps[None]:
+        receipts = [message.receipt for message in messages]
+        yield from self._report(self._calls.nack(self._name, receipts, "", delay, unhandled=True))
+
+    def _report(self, call: Steps[list[Receipt]]) -> Steps[None]:
+        try:
+            yield from call
+        except Exception as failure:  # the function that gives the token may raise anything
+            _LOG.warning("Messages of %s may be delivered again: %s", self._name, failure)
+
+
+class ThreadWorker(_Worker):
+    """It has threads of its own, since an executor takes no work once the main thread has returned."""
+
+    def __init__(
+        self, calls: ConsumerCalls, run: Run, name: str, handler: Callable[[Message], object], concurrency: int
+    ) -> None:
+        super().__init__(calls, name, concurrency)
+        self._run = run
+        self._handler = handler
+        self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
+        self._unfinished = 0
+        self._changed = threading.Condition()
+        self._acknowledging = threading.Lock()
+        self._ended = threading.Event()
+        self._failure: BaseException | None = None
+
+    def work(self, stop: threading.Event) -> None:
+        self._start(lambda: self._supervise(stop))
+        try:
+            self._ended.wait()
+        finally:
+            self._interrupted = True
+            self._ended.wait()
+        if self._failure is not None:
+            raise self._failure
+
+    def _start(self, target: Callable[[], None]) -> threading.Thread:
+        # Whether the process waits for the worker is up to the thread that has called it.
+        thread = threading.Thread(target=target, name=f"kestrel-{self._name}", daemon=True)
+        thread.start()
+        return thread
+
+    def _supervise(self, stop: threading.Event) -> None:
+        handlers: list[threading.Thread] = []
+        try:
+            while len(handlers) < self._concurrency:
+                handlers.append(self._start(self._handle_all))
+            while self._goes_on() and not stop.is_set():
+                self._receive()
+        except BaseException as failure:
+            self._failure = failure
+        for _ in handlers:
+            self._jobs.put(None)
+        for thread in handlers:
+            thread.join()
+        self._ended.set()
+
+    def _receive(self) -> None:
+        with self._changed:
+            if self._unfinished == self._concurrency:
+                self._changed.wait()
+                return
+        for job in self._run(self._poll(self._concurrency - self._unfinished)):
+            with self._changed:
+                self._unfinished += 1
+            self._jobs.put(job)
+
+    def _handle_all(self) -> None:
+        while job := self._jobs.get():
+            if self._take_keys(job):
+                self._handle(job)
+            else:
+                self._run(self._give_back([job.message], _BUSY_KEY_RETRY_SECONDS))
+            with self._changed:
+                self._unfinished -= 1
+                self._changed.notify_all()
+
+    def _take_keys(self, job: _Job) -> bool:
+        with self._changed:
+            if free := self._changed.wait_for(lambda: self._busy.isdisjoint(job.keys), _BUSY_KEY_WAIT_SECONDS):
+                self._busy |= job.keys
+            return free
+
+    def _handle(self, job: _Job) -> None:
+        try:
+            self._call_handler(job)
+        except BaseException as failure:
+            self._run(self._fail(job.message, failure))
+        else:
+            self._handled.append(job.message.receipt)
+            with self._acknowledging:
+                self._run(self._acknowledge(job.message))
+
+    def _call_handler(self, job: _Job) -> None:
+        try:
+            with resume_trace(job.message.events[0]):
+                if isinstance(self._handler(job.message), Awaitable):
+                    raise TypeError("the handler is async, so it has not run; use AsyncClient")
+        finally:
+            with self._changed:
+                self._busy -= job.keys
+                self._changed.notify_all()
+
+
+class TaskWorker(_Worker):
+    """Runs each handler as a task."""
+
+    def __init__(
+        self,
+        calls: ConsumerCalls,
+        run: RunAsync,
+        name: str,
+        handler: Callable[[Message], Awaitable[object]],
+        concurrency: int,
+    ) -> None:
+        super().__init__(calls, name, concurrency)
+        self._run = run
+        self._handler = handler
+        self._keys_freed = asyncio.Event()
+        self._acknowledging = asyncio.Lock()
+
+    async def work(self) -> None:
+        receiving = asyncio.create_task(self._receive_all())
+        try:
+            await asyncio.shield(receiving)
+        finally:
+            self._interrupted = True
+            await receiving
+
+    async def _receive_all(self) -> None:
+        running: set[asyncio.Task[None]] = set()
+        try:
+            while self._goes_on():
+                running = {task for task in running if not task.done()}
+                if len(running) == self._concurrency:
+                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                else:
+                    jobs = await self._run(self._poll(self._concurrency - len(running)))
+                    running.update(asyncio.create_task(self._handle(job)) for job in jobs)
+        finally:
+            await asyncio.gather(*running)
+
+    async def _take_keys(self, job: _Job) -> bool:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_BUSY_KEY_WAIT_SECONDS):
+                while not self._busy.isdisjoint(job.keys):
+                    self._keys_freed.clear()
+                    await self._keys_freed.wait()
+                self._busy |= job.keys
+                return True
+        return False
+
+    async def _handle(self, job: _Job) -> None:
+        if not await self._take_keys(job):
+            await self._run(self._give_back([job.message], _BUSY_KEY_RETRY_SECONDS))
+            return
+        try:
+            await self._call_handler(job)
+        except (Exception, asyncio.CancelledError) as failure:
+            # Otherwise the handler has only awaited something that was cancelled.
+            if (task := asyncio.current_task()) and task.cancelling() and not isinstance(failure, Exception):
+                raise
+            await self._run(self._fail(job.message, failure))
+        else:
+            self._handled.append(job.message.receipt)
+            async with self._acknowledging:
+                await self._run(self._acknowledge(job.message))
+
+    async def _call_handler(self, job: _Job) -> None:
+        try:
+            with resume_trace(job.message.events[0]):
+                await self._handler(job.message)
+        finally:
+            self._busy -= job.keys
+            self._keys_freed.set()
+
+
+def _keys_of(message: Message, order_by: str) -> set[int | str]:
+    tags = (tag for stored in message.events for tag in stored.event.tags) if order_by else ()
+    return {message.position, *(tag for tag in tags if tag.startswith(order_by))}
+
+
+def _describe(failure: BaseException) -> str:
+    try:
+        return repr(failure)
+    except Exception:
+        return type(failure).__qualname__
