@@ -15,6 +15,10 @@ handled side by side. Nothing new is stored: a new leader suspects every message
 An outage can so make thousands of suspects, and one call for each would be slow. So a turn takes a sixteenth of those that wait,
 except at a last attempt.
 
+A crash that took longer than a turn still parked those that had begun beside it. So a last attempt waits until no other suspect is out, and keeps
+the turn until it ends. Two last attempts in a row that time out show an outage, and turns are short again. That costs the others up to one
+`ackWithin` for each of the poison's attempts. `DeliveryTest.aMessageThatKillsItsWorkerSlowlyIsParkedAlone` shows it.
+
 **What is left.** Whatever is in the process when it dies is handled again, and loses an attempt. With `maxAttempts` 1 it is parked.
 
 **Tests.** `DispatcherTest.aMessageThatKillsItsWorkersIsParkedAlone`, and the two after it.

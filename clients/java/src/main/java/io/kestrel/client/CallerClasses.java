@@ -41,6 +41,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Receipt;
+import io.kestrel.model.ReceivedMessages;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
@@ -67,6 +68,7 @@ final class CallerClasses {
                 Failures.class,
                 Feed.class,
                 LastMatch.class,
+                LoopCall.class,
                 Promise.class,
                 ReadCall.class,
                 Scan.class,
@@ -116,6 +118,7 @@ final class CallerClasses {
                 ParkedMessage.class,
                 PrefixSums.class,
                 Receipt.class,
+                ReceivedMessages.class,
                 TopReport.class);
         for (Class<?> host : hosts) {
             for (Class<?> member : host.getNestMembers()) initialise(member);

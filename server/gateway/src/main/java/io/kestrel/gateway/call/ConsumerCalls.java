@@ -71,6 +71,7 @@ public final class ConsumerCalls {
      */
     public void receive(String consumer, int max, Duration wait, Consumer<ReceivedMessages> answer) {
         ConsumerLimits.validateReceive(max, wait);
+        if (!wait.isZero()) scoped.admission().requireRoomToStay(permit.token());
         allowed(consumer, Consistency.ANY);
         long timeoutNanos = caller.nanosLeft();
         boolean keepsDeadline = timeoutNanos - wait.toNanos() >= LAST_QUESTION_NANOS;
