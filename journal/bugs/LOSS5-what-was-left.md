@@ -10,6 +10,9 @@ An independent check of promotion found the first on real processes. The others 
 | A repair failed though the archive had the entry | The chain to the anchor was followed in the archive alone, and one damaged block there ended it | The log's own entries carry the chain across. It must still arrive at the anchor. | `NeedlessDamageTest` |
 | A copy without `histories/` passed its check, and restored under another id | Nothing else said that the folder had been there | An empty mark for each history under `ends/`, without which no copy passes | `ArchivedLineageTest` |
 
+A further independent check found that `promote` took nothing from such a copy, with exit code 0, since it bore an ancestor's name.
+The mark mends that. For a copy with no mark, `Kinship` asks whether it continues the replica's last entry, beyond the fork. `PromoteTest` has the case.
+
 A second folder beside `histories/` would have been left out as easily. A mark directly in `ends/` would have been read as a number
 by `d09e3105`, which passes over a sub-folder.
 

@@ -16,8 +16,8 @@
 *Wrong guess.* At first the command printed the term of the last batch. A later leader's no-op can commit an older batch, while a rival holds an uncommitted batch
 of a term in between. Only the last entry's term orders two logs.
 
-**Not done.** The command does not say how far a folder knew its log to be committed. That lags the clients' answers, so it could not rule an event out. It does not
-read `log/damaged/`, where healing keeps what lies beyond a break in the chain.
+**Not done.** The command does not say how far a folder knew its log to be committed. That lags the clients' answers, so it could not rule an event out. `log/damaged/`
+is [read too](salvage-overlooks-what-was-set-aside.md).
 
 **Cost.** A copy with a marker shows as damaged to `d09e3105`, which still prints the rest.
 

@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import io.kestrel.archive.store.ByteSourceStream;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.segment.RecordHeader;
@@ -20,6 +21,8 @@ import java.util.TreeMap;
  */
 public final class ArchivedRanges {
     private static final int PIECE_BYTES = 2 * Waypoint.SPACING_BYTES;
+
+    private static final int WALK_BYTES = 1 << 20;
 
     /** Each spares a listing and three requests, and takes under a kilobyte. */
     private static final int MOST_OPENED = Math.clamp(Runtime.getRuntime().maxMemory() >> 18, 64, 1 << 16);
@@ -43,6 +46,15 @@ public final class ArchivedRanges {
             forgetPartialSegments();
             return readOnce(interval);
         }
+    }
+
+    /** That of an entry within the segment, which is read up to there. */
+    public Fingerprint fingerprintAt(long wanted, ArchivedSegment segment) throws IOException {
+        var in = new ByteSourceStream(log.open(segment), segment.bytes(), WALK_BYTES);
+        long offset = 0;
+        for (long index = segment.before().index() + 1; index < wanted; index++)
+            offset += skipRecord(index, in, offset);
+        return headerOf(wanted, in, offset).fingerprint();
     }
 
     private List<LogEntry> readOnce(Waypoints.Interval interval) throws IOException {
@@ -100,17 +112,21 @@ public final class ArchivedRanges {
             throw new IOException("this node lacks the waypoints to find it by");
         var in = new ByteSourceStream(content, Math.min(segment.bytes(), first.bytes()), PIECE_BYTES);
         long offset = 0;
-        for (long index = before + 1; index <= first.last().index() && index < wanted; index++) {
-            RecordHeader header = headerOf(index, in, offset);
-            in.skipNBytes(header.payloadBytes());
-            offset += header.recordBytes();
-        }
+        for (long index = before + 1; index <= first.last().index() && index < wanted; index++)
+            offset += skipRecord(index, in, offset);
         return Math.min(first.last().bytesThrough(), bytesBeforeIt) - offset;
     }
 
     /** They are deleted once a longer one holds their entries. */
     private synchronized void forgetPartialSegments() {
         byLastIndex.values().removeIf(opened -> !opened.segment.isFull());
+    }
+
+    /** Returns its length. */
+    private static long skipRecord(long index, InputStream in, long offset) throws IOException {
+        RecordHeader header = headerOf(index, in, offset);
+        in.skipNBytes(header.payloadBytes());
+        return header.recordBytes();
     }
 
     private static RecordHeader headerOf(long index, InputStream in, long offset) throws IOException {

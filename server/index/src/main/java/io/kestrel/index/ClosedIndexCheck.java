@@ -6,6 +6,7 @@ import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.keys.ClosedFilterCheck;
 import io.kestrel.index.memtable.LogDigest;
+import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.index.tags.TagAudit;
@@ -29,6 +30,7 @@ public final class ClosedIndexCheck {
 
     /** Reads all of the index. */
     public ClosedIndexCheck(Path folder) {
+        IndexFolder.requireUsablePath(folder);
         this.folder = folder;
         problems = new ArrayList<>(IndexScrubber.damagedFilesIn(folder));
         if (!problems.isEmpty() || !Files.exists(folder.resolve("CURRENT"))) return;

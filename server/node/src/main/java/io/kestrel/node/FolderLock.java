@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.log.io.PrivateFolder;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class FolderLock implements AutoCloseable {
     }
 
     public static FolderLock acquire(Path folder) {
+        IndexFolder.requireUsablePath(folder);
         try {
             PrivateFolder.prepare(folder, "lock");
             FileChannel file = FileChannel.open(

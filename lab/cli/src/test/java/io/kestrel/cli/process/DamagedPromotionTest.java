@@ -90,6 +90,26 @@ class DamagedPromotionTest extends PromotionFixture {
     }
 
     @Test
+    void throughAPositionItKeepsTheRecordsThatFollowThatEvent() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
+        committed(client().append(sale("A1", "ada")));
+        LocalNode replica = cluster.node("r2");
+        stopCurrent(replica);
+        committed(client().append(sale("A2", "bo")));
+        client().abandon("cancelled");
+        committed(client().append(sale("A3", "cy")));
+        loseTheRegion();
+
+        withArchive(replica.dataDir(), "--through", "2").succeeded();
+
+        assertThat(CommandRun.of("salvage", replica.dataDir().toString())
+                        .succeeded()
+                        .out())
+                .contains("seat:A2", "cancelled")
+                .doesNotContain("seat:A3");
+    }
+
+    @Test
     void aLostEndIsNamedByEveryRunUntilAnArchiveGivesIt() throws IOException {
         start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
         fill(1_000);

@@ -115,6 +115,17 @@ class ImportedRecordsTest {
             assertThat(refusal(event(2).replace("order-2", key))).contains("already closed");
         assertThat(refusal(closing("order-1", 20_001))).contains("already used at position 1");
         assertThat(imported(closed + event(2)).get("closedKeys").asInt()).isEqualTo(20_000);
+        assertThatTheIndexPassesItsCheck();
+    }
+
+    @Test
+    void anIndexThatHasARulePassesItsCheck() throws IOException {
+        imported(event(1) + SET + event(2));
+
+        assertThatTheIndexPassesItsCheck();
+    }
+
+    private void assertThatTheIndexPassesItsCheck() {
         assertThat(CommandRun.of(
                                 "import",
                                 "--check",

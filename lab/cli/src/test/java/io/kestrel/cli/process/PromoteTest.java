@@ -300,6 +300,26 @@ class PromoteTest extends PromotionFixture {
     }
 
     @Test
+    void anArchiveThatDoesNotSayThatAVouchCarriedItOnStillGivesItsNewerEvents() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(3).replicas(1)));
+        fill(100);
+        LocalNode replica = cluster.node("r4");
+        stopCurrent(replica);
+        vouchAndGoOn();
+        replica.start();
+        replica.await("it to follow", status -> status.head().value() == 200);
+        replica.stop();
+        fill(100);
+        loseTheRegion();
+        for (String list : List.of("/histories", "/-histories"))
+            Folders.delete(filesIn(archiveFolder(), list).getFirst());
+
+        JsonNode outcome = withArchive(replica.dataDir(), "--json").succeeded().json();
+
+        assertThat(outcome.path("head").asLong()).isEqualTo(300);
+    }
+
+    @Test
     void noNodeStartsOnAnInterruptedPromotionAndASecondRunFinishesIt() throws IOException {
         start(options(1).replicas(1));
         fill(100);

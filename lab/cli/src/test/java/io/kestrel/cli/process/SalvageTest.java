@@ -140,6 +140,40 @@ class SalvageTest extends RealProcessTest {
         assertThat(salvage.err()).contains("positions 2 to 2 are missing");
     }
 
+    @Test
+    void whatHealingHasSetAsideIsNamedAndCanBeRead() throws IOException {
+        Path folder = folderOfSales(90);
+        List<LogEntry> entries = new ArrayList<>();
+        try (var log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny())) {
+            for (int index = 3; index <= 90; index++) entries.add(log.entry(index));
+            log.setAsideAfter(2);
+        }
+        List<Path> aside = ArchiveFixture.filesIn(folder.resolve("log/damaged"), ".log.");
+        Path part =
+                ArchiveFixture.filesIn(folder.resolve("log/damaged"), ".at-").getFirst();
+        Files.write(part, damage(Files.readAllBytes(part), "seat:A4"));
+        ArchiveFixture.spoil(part, 20);
+        ArchiveFixture.spoil(part, 21);
+
+        String named = CommandRun.of("salvage", folder.toString())
+                .endedWith(ExitCode.FAILED)
+                .err();
+
+        var lines = new StringBuilder();
+        for (Path file : aside) {
+            assertThat(named).contains("salvage " + file + " too");
+            lines.append(CommandRun.of("salvage", file.toString())
+                    .endedWith(file.equals(part) ? ExitCode.FAILED : ExitCode.OK)
+                    .out());
+        }
+        for (int seat = 5; seat <= 90; seat++) assertThat(lines).containsOnlyOnce("\"seat:A" + seat + '"');
+        CommandRun.of("salvage", folder.toString(), "--after", "91").succeeded();
+        try (var log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny())) {
+            log.append(entries);
+        }
+        CommandRun.of("salvage", folder.toString()).succeeded();
+    }
+
     private Path folderOfSales(int count) throws IOException {
         Path folder = Files.createDirectory(dir.resolve("folder"));
         try (var log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny().withSegmentBytes(8 << 10))) {

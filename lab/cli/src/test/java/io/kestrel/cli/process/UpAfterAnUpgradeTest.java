@@ -7,7 +7,11 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.RunningNodes;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +74,28 @@ class UpAfterAnUpgradeTest extends RealProcessTest {
                 CommandRun.of("member", "adopt", cluster.node("n1").dataDir().toString());
 
         assertThat(refused.endedWith(ExitCode.INVALID).err()).contains("An earlier release is running");
+    }
+
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void itIsResumedThoughOnlyTheLogsKnowOfARemoval() throws IOException {
+        PreviousRelease previous = sellOnAnEarlierRelease();
+        cluster.stopAll();
+        Map<Path, byte[]> checkpoints = new HashMap<>();
+        for (Path file : ArchiveFixture.filesIn(cluster.dir(), "/checkpoint-"))
+            checkpoints.put(file, Files.readAllBytes(file));
+        cluster.startAll();
+        cluster.awaitReady();
+        previous.kestrel(
+                "member", "remove", "n3", "--connect", cluster.node("n1").spec().grpc(), "--timeout", "120");
+        cluster.killAllAndLoseSeals();
+        for (var checkpoint : checkpoints.entrySet()) Files.write(checkpoint.getKey(), checkpoint.getValue());
+        String folder = cluster.dir().toString();
+        CommandRun.of("member", "adopt", folder).succeeded();
+
+        CommandRun.of("up", "--detach", "--dir", folder).succeeded();
+
+        assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
     }
 
     private PreviousRelease sellOnAnEarlierRelease() throws IOException {

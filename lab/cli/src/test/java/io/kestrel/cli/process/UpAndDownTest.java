@@ -47,6 +47,20 @@ class UpAndDownTest extends RealProcessTest {
     }
 
     @Test
+    void aRelativePathInASettingBeginsWhereUpIsRun() throws IOException {
+        Path shell = Files.createDirectories(dir.resolve("shell"));
+        Path archive = Files.createDirectory(shell.resolve("archive"));
+        Terminal terminal = closedAfterwards(new Terminal(shell));
+        terminal.export("KESTREL_ARCHIVE", "archive");
+        terminal.export("KESTREL_AOT", "off");
+
+        terminal.run("kestrel up --detach --nodes 1 --base-port 0 --dir ..");
+
+        inDir("append", "SeatSold", "--timeout", "120").succeeded();
+        await("the archive", () -> !ArchiveFixture.filesIn(archive, "/ends/0").isEmpty());
+    }
+
+    @Test
     void aClusterThatHasLostAMemberIsResumed() {
         inDir("up", "--detach", "--nodes", "4", "--base-port", "0").succeeded();
         inDir("member", "remove", "n3", "--timeout", "120").succeeded();

@@ -62,6 +62,7 @@ final class LineParser {
             "followUp",
             "writer");
     private static final String MORE = "more";
+    private static final String JOINED = "joined";
     private static final List<String> FIELDS = withThoseOfRecords(EVENT_FIELDS);
     private static final List<String> NOT_IN_A_FOLLOW_UP =
             withThoseOfRecords(List.of("position", "timestamp", "key", "appendSize", "followUp", "writer"));
@@ -127,6 +128,7 @@ final class LineParser {
 
         String writer = "";
         boolean more;
+        boolean joined;
 
         /** One of the line's fields that only an event has. */
         @Nullable
@@ -138,7 +140,7 @@ final class LineParser {
     }
 
     private static List<String> withThoseOfRecords(List<String> fields) {
-        return Stream.of(fields, List.of(MORE), RecordFields.NAMES)
+        return Stream.of(fields, List.of(MORE, JOINED), RecordFields.NAMES)
                 .flatMap(List::stream)
                 .toList();
     }
@@ -147,7 +149,7 @@ final class LineParser {
         var envelope = new Envelope();
         Event event = event(json, envelope, List.of());
         if (envelope.record != null) {
-            if (envelope.eventField == null) return envelope.record.toLine(envelope.more);
+            if (envelope.eventField == null) return envelope.record.toLine(envelope.more, envelope.joined);
             throw malformed(
                     envelope.record.firstField(),
                     "is not a known field of an event, which has " + envelope.eventField
@@ -157,7 +159,7 @@ final class LineParser {
         var source = SourceEvent.of(
                 envelope.position, millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
         if (!envelope.writer.isEmpty()) source = source.writtenBy(envelope.writer);
-        if (envelope.more) source = source.beforeARecord();
+        if (envelope.more || envelope.joined) source = source.withMarks(envelope.more, envelope.joined);
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 
@@ -175,6 +177,7 @@ final class LineParser {
             if (EVENT_FIELDS.contains(field)) envelope.eventField = field;
             switch (field) {
                 case MORE -> envelope.more = flag(json, field);
+                case JOINED -> envelope.joined = flag(json, field);
                 case "position" -> envelope.position = positive(json, field);
                 case "appendSize" -> envelope.appendSize = positive(json, field);
                 case "timestamp" -> envelope.timestamp = string(json, field);

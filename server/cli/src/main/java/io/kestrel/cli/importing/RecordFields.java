@@ -70,13 +70,13 @@ final class RecordFields {
         return values.firstField();
     }
 
-    SourceLine toLine(boolean more) {
-        SourceLine line = values.has("rules") ? values.take("rules", SourceLine.Rules.class) : placed(more);
+    SourceLine toLine(boolean more, boolean joined) {
+        SourceLine line = values.has("rules") ? values.take("rules", SourceLine.Rules.class) : placed(more, joined);
         values.requireAllTaken();
         return line;
     }
 
-    private SourceLine placed(boolean more) {
+    private SourceLine placed(boolean more, boolean joined) {
         OptionalLong after = values.takeIfGiven("after");
         if (after.orElse(0) < 0) throw malformed("after", "must be a position, 0 or more");
         if (after.isPresent() && values.isEmpty()) return new SourceLine.NothingNew(after.getAsLong());
@@ -84,7 +84,7 @@ final class RecordFields {
         ControlRecord content = content();
         if (after.isEmpty() && number.isEmpty() && content instanceof ControlRecord.FollowUpEnded ended)
             return new SourceLine.FollowUpEnd(ended.turn().position(), ended.outcome(), ended.reason());
-        return new SourceRecord(content, after, number, more);
+        return new SourceRecord(content, after, number, more, joined);
     }
 
     private ControlRecord content() {

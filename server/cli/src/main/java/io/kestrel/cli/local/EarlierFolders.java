@@ -4,7 +4,13 @@ import io.kestrel.cli.common.ClusterException;
 import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.rejoin.ClusterSize;
+import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.repair.LogSalvage;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
@@ -12,8 +18,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,16 +55,41 @@ public final class EarlierFolders {
         }
         // A small cluster's folder must not pass for one of the cluster that it was restored into.
         if (folders.stream().map(DataFolder::history).distinct().count() != 1) return file.voters();
-        List<String> logged = folders.stream()
+        Checkpoint saved = folders.stream()
                 .map(DataFolder::lastCheckpoint)
                 .max(Comparator.comparingLong(Checkpoint::index))
+                .orElseThrow();
+        List<String> logged = Stream.concat(
+                        Stream.of(saved),
+                        voterIds(file).flatMap(id -> changesAfter(saved.index(), dir.resolve(id)).stream()))
+                .max(Comparator.comparingLong(Checkpoint::term).thenComparingLong(Checkpoint::index))
                 .orElseThrow()
                 .voters()
-                .all();
+                .current();
         String left = Stream.of(file.voters().split(","))
                 .filter(voter -> logged.stream().anyMatch(id -> voter.startsWith(id + "=")))
                 .collect(Collectors.joining(","));
         return ClusterSize.isFixed(logged.size()) && !left.isEmpty() ? left : file.voters();
+    }
+
+    /** The changes of voters that came too late for a checkpoint. Only earlier releases let one leave so few. */
+    private static List<Checkpoint> changesAfter(long index, Path data) {
+        List<Checkpoint> changes = new ArrayList<>();
+        try {
+            if (FormatFile.inspect(data, EntryFormat.NEWEST).format() == EntryFormat.NEWEST) return changes;
+            LogSalvage.readEntriesAfter(index, data.resolve("log"), entry -> {
+                if (entry.kind() == LogEntry.Kind.CONFIGURATION)
+                    changes.add(new Checkpoint(
+                            entry.index(),
+                            entry.term(),
+                            Voters.readFrom(new Decoder(entry.payload())),
+                            Map.of(),
+                            Map.of()));
+            });
+        } catch (IOException | StartupException _) {
+            // That node's own start says so.
+        }
+        return changes;
     }
 
     /** Ends a wait that only an operator's word can end. */

@@ -234,12 +234,15 @@ public final class LocalNode {
         if (isAlive()) throw new IllegalStateException(id() + " is running already");
         cluster.secrets().ifPresent(this::issueCertificate);
         List<String> command = new ArrayList<>(cluster.detached() ? detachingPrefix() : List.of());
+        int firstFlag = command.size() + 1;
         command.addAll(command());
+        // A relative path in an inherited setting begins in this process's folder, so the node runs there too.
+        if (cluster.inheritsSettings()) command.add(firstFlag, "-XX:ErrorFile=" + logDir.resolve("hs_err_pid%p.log"));
         try {
             Files.createDirectories(logDir);
             logStartBytes = Files.exists(logFile) ? Files.size(logFile) : 0;
             ProcessBuilder builder = new ProcessBuilder(command)
-                    .directory(logDir.toFile())
+                    .directory(cluster.inheritsSettings() ? null : logDir.toFile())
                     .redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));

@@ -41,7 +41,10 @@ final class SecurityOptions {
     // Saves making certificates and tokens, and the processor time that they cost, above. Off because whoever reaches
     // the node can then read and change everything. Turn it on only where you trust the whole network.
     // journal/security.md says only why it does not allow --tokens without --tls.
-    @Option(names = "--insecure", description = "Listen beyond loopback even without --tls and --tokens.")
+    @Option(
+            names = "--insecure",
+            fallbackValue = "true",
+            description = "Listen beyond loopback even without --tls and --tokens.")
     boolean insecure;
 
     // Lets a node without tokens be reached under further names; that gain has no figure. Off because a name that a

@@ -42,7 +42,10 @@ final class SizeOptions {
     // Saves 1.4 ms at the median while nodes would be compressing, which is in quiet times, and a random read from the
     // page cache takes 2.4 to 3.4 microseconds in place of 16 to 19. Off because compressed segments were 3.75 times
     // smaller. Turn it on if events are encrypted or compressed already. See journal/compression.md.
-    @Option(names = "--no-compression", description = "Compresses no log file. Those that are compressed stay so.")
+    @Option(
+            names = "--no-compression",
+            fallbackValue = "true",
+            description = "Compresses no log file. Those that are compressed stay so.")
     boolean noCompression;
 
     @Option(names = "--index-memory-mib", paramLabel = "MIB", description = "Heap for the index of recent events.")

@@ -37,6 +37,9 @@ final class HistoryLines {
     /** False from a missing batch until the next event, since that batch may have had any number of records. */
     private boolean canNumber = true;
 
+    /** Of the present batch. Until the last of them, each line is joined to the next. */
+    private int boundRecordsLeft;
+
     private long recordsSinceEvent;
     private long events;
     private long records;
@@ -57,6 +60,8 @@ final class HistoryLines {
             recordsSinceEvent = 0;
         }
         if (batch.lastPosition() < after) return;
+        if (batch.eventCount() > 0)
+            batch.forEachControlRecord(record -> boundRecordsLeft += isBoundToAnEvent(record) ? 1 : 0);
         addEvents(batch);
         batch.forEachControlRecord(this::addRecord);
     }
@@ -92,6 +97,7 @@ final class HistoryLines {
                 json.put("key", append.key());
                 if (append.eventCount() > 1) json.put("appendSize", append.eventCount());
             }
+            if (boundRecordsLeft > 0) json.put("joined", true);
             setLast(
                     followUps.get(position) instanceof FollowUp followUp
                             ? FollowUpFormat.addedTo(json, followUp)
@@ -104,9 +110,16 @@ final class HistoryLines {
         if (!(SourceRecord.portable(record) instanceof ControlRecord portable)) return;
         ObjectNode json = RecordFormat.toJson(portable).put("after", reached.position());
         if (canNumber) json.put("number", ++recordsSinceEvent);
+        if (boundRecordsLeft > 0 && isBoundToAnEvent(portable)) boundRecordsLeft--;
+        if (boundRecordsLeft > 0) json.put("joined", true);
         if (last != null) last.put("more", true);
         setLast(json);
         records++;
+    }
+
+    /** An acknowledgement, or the end of a follow-up, may say that an event of its batch must not be appended again. */
+    private static boolean isBoundToAnEvent(ControlRecord record) {
+        return SourceRecord.mayEndWork(SourceRecord.portable(record));
     }
 
     private void setLast(@Nullable ObjectNode line) {

@@ -6,9 +6,11 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.repair.LogSalvage;
+import io.kestrel.log.segment.SetAsideFile;
 import io.kestrel.node.heal.FolderCheck;
 import io.kestrel.node.salvage.CutFile;
 import io.kestrel.node.salvage.CutName;
+import io.kestrel.node.salvage.SetAsideSurvey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +43,9 @@ import picocli.CommandLine.Parameters;
           0 all was printed, 1 some is damaged or left out, 2 invalid""")
 @SuppressWarnings("NullAway.Init")
 public final class SalvageCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "PATH", description = "A file in a node's folder cut/, or a stopped node's data folder.")
+    @Parameters(
+            paramLabel = "PATH",
+            description = "A file in a node's folder cut/ or log/damaged/, or a stopped node's data folder.")
     Path path;
 
     @Option(names = "--after", paramLabel = "POSITION", description = "Leave out the events up to this position.")
@@ -91,6 +95,8 @@ public final class SalvageCommand implements Callable<Integer> {
         };
         try {
             if (isFolder) readFolder(print);
+            else if (SetAsideFile.named(path).orElse(null) instanceof SetAsideFile file)
+                problems.addAll(file.read(print));
             else problems.addAll(CutFile.read(path, print));
         } finally {
             lines.finish();
@@ -102,8 +108,11 @@ public final class SalvageCommand implements Callable<Integer> {
 
     private void readFolder(Consumer<Batch> print) throws IOException {
         FolderCheck.requireStopped(path, "Stop it, or export from it with 'kestrel read --export'.");
-        LogSalvage.Summary log = LogSalvage.read(path.resolve("log"), after, print);
+        var setAside = new SetAsideSurvey(path, after);
+        LogSalvage.Summary log = LogSalvage.read(path.resolve("log"), after, print.andThen(setAside::seenElsewhere));
         problems.addAll(log.problems());
+        for (Path file : problems.isEmpty() ? setAside.withBatchesOfTheirOwn() : setAside.withBatches())
+            problems.add("entries were set aside that this log may lack; salvage " + file + " too");
         output.note(
                 "Its log ends in term %d. Another node's may hold acknowledged events that it lacks, even if that is shorter."
                         .formatted(log.lastTerm()));

@@ -68,10 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 status.details().getOrDefault("release", "?"),
                                 diskFullIn(status)),
                         () -> table.add(idAt(probe, address), address, "unreachable", "no", "-", "-", "-", "-")));
-        for (Member member : probe.voters()) {
-            if (member.grpcAddress().isEmpty() && probe.statusOf(member.id()).isEmpty())
-                table.add(member.id(), "?", "not heard from", "no", "-", "-", "-", "-");
-        }
+        for (String id : notHeardFrom(probe)) table.add(id, "?", "not heard from", "no", "-", "-", "-", "-");
         return table
                 + zones(probe)
                 + probe.bestInformed().map(StatusCommand::followUps).orElse("")
@@ -82,6 +79,15 @@ public final class StatusCommand implements Callable<Integer> {
                                 + status.waitingFor())
                         .collect(Collectors.joining())
                 + probe.statuses().stream().flatMap(StatusCommand::warnings).collect(Collectors.joining());
+    }
+
+    /** The voters of which no node knows a gRPC address. */
+    private static List<String> notHeardFrom(ClusterProbe probe) {
+        return probe.voters().stream()
+                .filter(member -> member.grpcAddress().isEmpty()
+                        && probe.statusOf(member.id()).isEmpty())
+                .map(Member::id)
+                .toList();
     }
 
     private static String zones(ClusterProbe probe) {
@@ -146,6 +152,12 @@ public final class StatusCommand implements Callable<Integer> {
                     .put("waitingFor", status.waitingFor())
                     .set("details", mapper.valueToTree(status.details())));
         });
+        for (String id : notHeardFrom(probe))
+            nodes.addObject()
+                    .put("node", id)
+                    .putNull("grpc")
+                    .put("reachable", false)
+                    .put("ready", false);
         return json;
     }
 

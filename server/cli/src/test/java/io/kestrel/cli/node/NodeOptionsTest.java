@@ -14,10 +14,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 
 class NodeOptionsTest {
     private static final String NAMES = "--id n1 --cluster c --data d ";
@@ -39,6 +41,30 @@ class NodeOptionsTest {
         assertThat(config.peer().cluster()).isEqualTo("from-env");
         assertThat(config.folder()).isEqualTo(Path.of("/from/file"));
         assertThat(config.consensus().voters()).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void aSwitchThatIsGivenBothAsAFlagAndAsASettingIsOn() {
+        List<OptionSpec> switches = new CommandLine(new NodeCommand())
+                .getCommandSpec().options().stream()
+                        .filter(option -> option.typeInfo().isBoolean() && !option.usageHelp())
+                        .toList();
+
+        assertThat(switches).isNotEmpty().allSatisfy(option -> {
+            for (boolean setting : new boolean[] {false, true}) {
+                assertThat(isOn(option, setting)).isEqualTo(setting);
+                assertThat(isOn(option, setting, option.longestName())).isTrue();
+            }
+        });
+    }
+
+    private static boolean isOn(OptionSpec option, boolean setting, String... flags) {
+        var line = new CommandLine(new NodeCommand())
+                .registerConverter(Address.class, Address::parse)
+                .setDefaultValueProvider(
+                        new NodeSettings(Map.of(NodeSettings.variable(option), Boolean.toString(setting))));
+        line.parseArgs((NAMES + String.join(" ", flags)).strip().split(" ", -1));
+        return line.getCommandSpec().findOption(option.longestName()).<Boolean>getValue();
     }
 
     @Test

@@ -16,8 +16,10 @@ import java.util.OptionalInt;
  * @param newestFormat of log entries
  */
 public record Versions(String release, int oldestProtocol, int newestProtocol, int newestFormat) {
+    private static final int PROTOCOL = 5;
+
     /** A peer of protocol 3 is refused: it vouches within a history, and keeps to no limits on a change of voters. */
-    public static final Versions CURRENT = new Versions(readRelease(), 4, 5, EntryFormat.NEWEST);
+    public static final Versions CURRENT = new Versions(readRelease(), 4, PROTOCOL, EntryFormat.NEWEST);
 
     /** The builds that spoke protocol 1 said no more about themselves. */
     static final Versions BEFORE_RANGES = new Versions("unknown", 1, 1, EntryFormat.OLDEST);
@@ -33,9 +35,11 @@ public record Versions(String release, int oldestProtocol, int newestProtocol, i
         return newest >= Math.max(oldestProtocol, peer.oldestProtocol) ? OptionalInt.of(newest) : OptionalInt.empty();
     }
 
+    /** The version of the build is not enough to tell releases apart. */
     private static String readRelease() {
         try (InputStream in = Objects.requireNonNull(Versions.class.getResourceAsStream("release.txt"))) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8).strip();
+            String version = new String(in.readAllBytes(), StandardCharsets.UTF_8).strip();
+            return "%s+p%s.f%s".formatted(version, PROTOCOL, EntryFormat.NEWEST);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,6 +3,7 @@ package io.kestrel.index.rocks;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Errno;
+import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +17,19 @@ public final class IndexFolder {
     private static final String STAGING = "staging";
 
     private IndexFolder() {}
+
+    /**
+     * RocksDB gets its paths through JNI, whose modified UTF-8 spells such a character otherwise than the file system does.
+     *
+     * @throws StartupException if the path has a character beyond U+FFFF
+     */
+    public static void requireUsablePath(Path folder) {
+        String path = folder.toAbsolutePath().toString();
+        if (path.codePoints().allMatch(Character::isBmpCodePoint)) return;
+        throw new StartupException("The path " + path
+                + " has an emoji or another character beyond U+FFFF, and the index cannot be opened there. "
+                + "The data is not at fault. Rename that folder, or give the whole path of a symbolic link to it.");
+    }
 
     public static void prepare(Path folder) {
         try {

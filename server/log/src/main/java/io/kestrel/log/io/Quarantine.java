@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** The folder where bytes go that can no longer be trusted. Kestrel never reads or empties it. */
+/** The folder where bytes go that can no longer be trusted. Only a salvage reads it, and nothing empties it. */
 public final class Quarantine {
     private static final int COPY_BYTES = 256 << 10;
 
@@ -47,6 +49,13 @@ public final class Quarantine {
             }
         }
         Disk.syncDirectory(folder);
+    }
+
+    public List<Path> files() throws IOException {
+        if (!Files.isDirectory(folder)) return List.of();
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        }
     }
 
     private Path unusedName(String name) throws IOException {

@@ -1,7 +1,9 @@
 package io.kestrel.log.repair;
 
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.Hole;
+import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.segment.SegmentCatalog;
 import io.kestrel.log.segment.SegmentScan;
@@ -18,14 +20,14 @@ public final class LogSalvage {
     public record Summary(List<String> problems, long lastTerm) {}
 
     private final Path directory;
-    private final Consumer<Batch> onBatch;
+    private final Consumer<LogRecord> onRecord;
     private final List<String> problems = new ArrayList<>();
     private boolean foundABatch;
     private long lastTerm;
 
-    private LogSalvage(Path directory, Consumer<Batch> onBatch) {
+    private LogSalvage(Path directory, Consumer<LogRecord> onRecord) {
         this.directory = directory;
-        this.onBatch = onBatch;
+        this.onRecord = onRecord;
     }
 
     /**
@@ -34,9 +36,23 @@ public final class LogSalvage {
      * @param fromPosition segments that end before this event are not read
      */
     public static Summary read(Path directory, long fromPosition, Consumer<Batch> onBatch) throws IOException {
-        var salvage = new LogSalvage(directory, onBatch);
+        var salvage = new LogSalvage(directory, record -> {
+            if (record.batch() instanceof Batch batch) onBatch.accept(batch);
+        });
         salvage.readFrom(fromPosition);
         return new Summary(salvage.problems, salvage.lastTerm);
+    }
+
+    /** Gives {@code onEntry} the intact entries of every kind that follow that one. */
+    public static void readEntriesAfter(long index, Path directory, Consumer<LogEntry> onEntry) throws IOException {
+        long position = 0;
+        for (Segment segment : SegmentCatalog.filesIn(directory)) {
+            if (segment.firstIndex() <= index) position = segment.firstPosition() - 1;
+        }
+        new LogSalvage(directory, record -> {
+                    if (record.header().index() > index) onEntry.accept(record.entry());
+                })
+                .readFrom(position);
     }
 
     private void readFrom(long position) throws IOException {
@@ -75,9 +91,8 @@ public final class LogSalvage {
     private void read(Segment segment, long lastIndex) throws IOException {
         var scan = SegmentScan.pastBreaks(lastIndex, directory, segment, record -> {
             lastTerm = record.header().fingerprint().term();
-            if (!(record.batch() instanceof Batch batch)) return;
-            foundABatch = true;
-            onBatch.accept(batch);
+            foundABatch |= record.batch() != null;
+            onRecord.accept(record);
         });
         for (Hole hole : scan.holes()) problems.add(LogCheck.describe(hole, segment.file(directory)));
     }

@@ -4,6 +4,7 @@ import io.kestrel.index.ContentCheck;
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.memtable.LogDigest;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -54,15 +55,16 @@ record ImportedIndex(Path folder, IndexOptions options, SegmentLog log, ImportPr
     void check(ChainHead end) {
         var batches = new VerifiedBatches();
         try {
-            OptionalLong digest;
+            OptionalLong stored;
             try (EventIndex index = openAt(end)) {
-                digest = index.view().end().digest();
-                // This takes each batch's share away from the stored digest, so nothing may be left.
-                if (!index.digestAt(ChainHead.EMPTY, batches::next).equals(OptionalLong.of(0)))
-                    throw new DamagedIndexException("its digest is not that of the log");
+                stored = index.view().end().digest();
             }
+            var digest = new LogDigest();
+            while (!batches.reached.equals(end)) digest.add(batches.next());
+            if (!stored.equals(OptionalLong.of(digest.value())))
+                throw new DamagedIndexException("its digest is not that of the log");
             progress.step("checking the index", 0, 0);
-            if (end.position() > 0) ContentCheck.require(folder, options, end, digest.orElseThrow(), () -> {});
+            if (!end.equals(ChainHead.EMPTY)) ContentCheck.require(folder, options, end, digest.value(), () -> {});
         } catch (DamagedIndexException damage) {
             discard(damage);
             openAt(end).close();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log of an import. A batch ends with the first append or record that takes it to {@link #BATCH_BYTES}, and before an append
- * that follows a record of the source. So each record keeps its place among the events, and the hash chain depends on the lines
+ * that follows a record of the source. Lines that the source has joined begin a batch, and stay in it, since a restore stops between batches.
+ * So each record keeps its place among the events, and the hash chain depends on the lines
  * alone, and not on how many runs brought them. If the last batch is short, the next run carries on with it.
  */
 final class ImportedLog {

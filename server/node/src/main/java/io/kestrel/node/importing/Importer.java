@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * within it is compared with it. So resuming after a kill and adding what a source has gained are the same thing.
  */
 public final class Importer implements AutoCloseable {
+    /** Lines that are joined beyond what a leader puts into one batch are parted all the same. */
+    private static final int MOST_JOINED_BYTES = 3 * Limits.APPEND_BYTES;
+
     /** Timestamps never decrease, so one from the future would hold the cluster's still until then. */
     private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
@@ -101,6 +104,10 @@ public final class Importer implements AutoCloseable {
     private @Nullable List<Rule> undatedRules;
 
     private boolean sawAnEvent;
+    /** Whether the last line that was taken is joined to the next. The builder then has those joined lines and no others. */
+    private boolean joined;
+
+    private long positionBeforeBuilder;
     private boolean tookARecord;
     private volatile boolean reachedNewEvents;
     private @Nullable Batch compared;
@@ -119,7 +126,8 @@ public final class Importer implements AutoCloseable {
         held = folder.head().position();
         taken = held;
         reachedNewEvents = held == 0;
-        builder = ImportedLog.newBatchAfter(folder.batches.endOfFullBatches().position());
+        positionBeforeBuilder = folder.batches.endOfFullBatches().position();
+        builder = ImportedLog.newBatchAfter(positionBeforeBuilder);
         if (folder.batches.shortBatch() instanceof Batch last) {
             builder.reopen(last);
             endsInARecord = last.controlRecords().stream().anyMatch(record -> SourceRecord.portable(record) != null);
@@ -182,9 +190,10 @@ public final class Importer implements AutoCloseable {
         return new Totals(rules.size(), keys.closedKeys(), followUps.pending());
     }
 
-    /** Syncs every whole append that has been taken. Nothing can be added afterwards. */
+    /** Syncs every whole append that has been taken, unless it is joined to a line that has not. Nothing can be added afterwards. */
     public void save() {
-        if ((taken > held || tookARecord) && !builder.isEmpty()) endBatch();
+        if (joined) taken = positionBeforeBuilder;
+        else if ((taken > held || tookARecord) && !builder.isEmpty()) endBatch();
         pipeline.drain();
         check(
                 folder.head().position() == taken,
@@ -241,7 +250,7 @@ public final class Importer implements AutoCloseable {
                             .formatted(position));
         if (line.content() instanceof ControlRecord.KeyClosed closed)
             takeKey(closed.key(), KeyCheck.CLOSED, usedInIndex.getAsLong());
-        takeRecord(line.content());
+        takeRecord(line.content(), line.joined());
     }
 
     private void placeRecord(OptionalLong after) {
@@ -359,12 +368,13 @@ public final class Importer implements AutoCloseable {
 
     private void takeAppend() {
         check(position - append.size() == taken, "an append that ends at %d does not follow %d", position, taken);
-        if (endsInARecord) endBatch();
+        boolean joinsTheNext = append.getLast().event().joined();
+        if (endsInARecord || (joinsTheNext && !joined && !builder.isEmpty())) endBatch();
         for (Timed timed : append) builder.add(timed.event().encoded(), timed.timestampMillis());
         if (append.getLast().event().encoded().followUp() instanceof byte[] message)
             followUps.schedule(position, timestampMillis, message, builder::add);
         taken = position;
-        if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
+        endBatchIfFull(joinsTheNext);
     }
 
     /** Where the source overlaps what earlier runs took, they may have taken this end too. */
@@ -417,18 +427,30 @@ public final class Importer implements AutoCloseable {
     }
 
     private void takeRecord(ControlRecord record) {
+        takeRecord(record, false);
+    }
+
+    /** One that may end work shares a batch only with the events to which it is joined, so an export of this log has the same lines. */
+    private void takeRecord(ControlRecord record, boolean joinsTheNext) {
         rules.apply(record);
+        if (!joined && taken > positionBeforeBuilder && (joinsTheNext || SourceRecord.mayEndWork(record))) endBatch();
         if (record instanceof ControlRecord.FollowUpEnded end) followUps.end(end, builder::add);
         else builder.add(record);
         if (begun && position >= held) records().add(record);
         endsInARecord = true;
         tookARecord = true;
-        if (builder.sizeBytes() >= ImportedLog.BATCH_BYTES) endBatch();
+        endBatchIfFull(joinsTheNext);
+    }
+
+    private void endBatchIfFull(boolean joinsTheNext) {
+        joined = joinsTheNext;
+        if (builder.sizeBytes() >= (joined ? MOST_JOINED_BYTES : ImportedLog.BATCH_BYTES)) endBatch();
     }
 
     private void endBatch() {
         pipeline.add(builder);
         endsInARecord = false;
+        positionBeforeBuilder = taken;
         builder = ImportedLog.newBatchAfter(taken);
     }
 
@@ -443,6 +465,8 @@ public final class Importer implements AutoCloseable {
                             .formatted(position));
         }
         if (lacksARecord()) throw new ImportException("The source ends, but " + describeLackingRecord() + ".");
+        if (joined)
+            throw new ImportException("The source ends, but its last line says that it is \"joined\" to the next.");
         if (undatedRules != null) {
             throw new ImportException(
                     ("The source has no new event, so nothing shows that its list of rules is the newer one, and it would undo a change that "

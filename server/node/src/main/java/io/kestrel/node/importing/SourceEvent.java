@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param appendSize how many events that append has; 1 if there is no key
  * @param limitBytes what it counts towards {@link Limits#APPEND_BYTES}
  * @param more whether the next line must be a record
+ * @param joined whether the next line committed together with it
  */
 public record SourceEvent(
         long position,
@@ -28,7 +29,8 @@ public record SourceEvent(
         int appendSize,
         int limitBytes,
         EncodedEvent encoded,
-        boolean more)
+        boolean more,
+        boolean joined)
         implements SourceLine {
 
     /** @throws InvalidRequestException if a node would not take it from a client */
@@ -45,18 +47,26 @@ public record SourceEvent(
                     "appendSize", "an append may hold " + Limits.EVENTS_PER_APPEND + " events; leave its key out");
         int size = (int) appendSize;
         return new SourceEvent(
-                position, timestampMillis, key, size, Limits.sizeOf(event), EncodedEvent.of(event, key, size), false);
+                position,
+                timestampMillis,
+                key,
+                size,
+                Limits.sizeOf(event),
+                EncodedEvent.of(event, key, size),
+                false,
+                false);
     }
 
     public SourceEvent writtenBy(String writer) {
         if (!StoredEvent.WRITER.matcher(writer).matches())
             throw malformed(
                     "writer", "must be a token's name: up to 63 letters, digits, dots, dashes, underscores and @");
-        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer), more);
+        return new SourceEvent(
+                position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer), more, joined);
     }
 
-    public SourceEvent beforeARecord() {
-        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded, true);
+    public SourceEvent withMarks(boolean more, boolean joined) {
+        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded, more, joined);
     }
 
     /** For the last event of an append. */
@@ -71,6 +81,7 @@ public record SourceEvent(
                 appendSize,
                 bytes,
                 encoded.followedBy(FollowUpMessage.encode(followUp)),
-                more);
+                more,
+                joined);
     }
 }

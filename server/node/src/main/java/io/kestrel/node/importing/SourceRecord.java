@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param after the position of the last event before it, if the source says
  * @param number counts the portable records since that event from 1, if the source says
  * @param more whether the next line must be a record too
+ * @param joined whether that one committed together with it
  */
-public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLong number, boolean more)
+public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLong number, boolean more, boolean joined)
         implements SourceLine {
 
     /**
@@ -29,6 +30,13 @@ public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLo
             case ControlRecord.RowSet row -> FollowUpTotals.ownsRow(row.key()) ? null : record;
             case ControlRecord.RowRemoved row -> FollowUpTotals.ownsRow(row.key()) ? null : record;
         };
+    }
+
+    /** Whether a portable record may be an acknowledgement, or the end of a follow-up. */
+    public static boolean mayEndWork(@Nullable ControlRecord portable) {
+        return portable instanceof FollowUpEnded
+                || portable instanceof ControlRecord.RowSet
+                || portable instanceof ControlRecord.RowRemoved;
     }
 
     public static FollowUpEnded endOfFollowUp(long position, FollowUpEnded.Outcome outcome, String reason) {

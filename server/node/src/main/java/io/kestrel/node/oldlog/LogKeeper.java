@@ -264,7 +264,8 @@ public final class LogKeeper implements AutoCloseable {
                 end.chain().position() <= reached || reached < start.chain().position();
         Fingerprint end = cut().lastToGo(log, isIndexed);
         if (archive != null && !end.equals(start)) {
-            long archived = ofTheArchive(OldLogArchive::holdsThrough);
+            // Without room, this log will never reach the end of the segment that the archive has.
+            long archived = ofTheArchive(source -> source.holdsThrough(!log.hasRoom()));
             end = cut().lastToGo(log, isIndexed.and(entry -> entry.index() <= archived));
         }
         Fingerprint last = end;

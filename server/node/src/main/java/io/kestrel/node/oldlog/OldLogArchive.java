@@ -70,8 +70,12 @@ final class OldLogArchive implements OldLogSources.Source {
         return call(LONGEST_SILENCE_OF_A_LISTING, () -> ArchiveReader.endOf(require().log));
     }
 
-    /** How far it goes on from this log's start, with no gap, and ends a segment in an entry of this log. */
-    long holdsThrough() throws IOException {
+    /**
+     * How far it goes on from this log's start, with no gap, and has this log's entries.
+     *
+     * @param readsSegments otherwise it goes by their names, and so counts only those that end in an entry of this log
+     */
+    long holdsThrough(boolean readsSegments) throws IOException {
         long start = log.start().index();
         long held = start;
         List<ArchivedSegment> chain = call(
@@ -82,7 +86,11 @@ final class OldLogArchive implements OldLogSources.Source {
         }
         for (ArchivedSegment segment : chain) {
             Fingerprint last = segment.last();
-            if (last.index() > log.lastIndex()) break;
+            long tip = log.lastIndex();
+            if (last.index() > tip) {
+                if (!readsSegments || tip <= held) break;
+                last = call(LONGEST_SILENCE_OF_A_LISTING, () -> require().ranges.fingerprintAt(tip, segment));
+            }
             if (!log.fingerprintAt(last.index()).equals(last))
                 throw new IOException("its entry " + last.index() + " is not the one that this node has");
             held = last.index();

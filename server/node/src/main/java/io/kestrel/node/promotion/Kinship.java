@@ -2,10 +2,12 @@ package io.kestrel.node.promotion;
 
 import io.kestrel.archive.Archive;
 import io.kestrel.archive.ArchiveException;
+import io.kestrel.archive.ArchiveReader;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.model.Ancestor;
 import io.kestrel.node.tree.ReplicaRecord;
 import java.io.IOException;
@@ -31,9 +33,9 @@ record Kinship(boolean continuesTheReplica, @Nullable Lineage later) {
     private static Kinship byHistory(Archive archive, ReplicaRecord replica, Fingerprint end, SegmentLog log)
             throws IOException {
         if (archive.history().equals(replica.history())) return new Kinship(true, null);
-        if (replica.lineage() instanceof Lineage own && own.forkOfTheLogFrom(archive.history()) != null)
-            return new Kinship(own.carriesOn(archive.history(), end.chain()), null);
-        Lineage later = archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
+        if (replica.lineage() instanceof Lineage own && own.forkOfTheLogFrom(archive.history()) instanceof Fork left)
+            return new Kinship(own.carriesOn(archive.history(), end.chain()) || goesOnBeyond(left, archive, log), null);
+        Lineage later = lineageOf(archive);
         if (later != null && later.forkOfTheLogFrom(replica.history()) instanceof Fork fork) {
             if (fork.endsBefore(log.head())) throw differentLogs();
             // Otherwise it is a rehearsal's.
@@ -50,6 +52,25 @@ record Kinship(boolean continuesTheReplica, @Nullable Lineage later) {
         throw new ArchiveException(
                 "It is an archive of history %s, but the replica's is %s. Give this cluster's own archive."
                         .formatted(archive.history(), replica.history()));
+    }
+
+    /** A copy that lacks its list of histories bears the name of an ancestor. But none has an entry from beyond its fork. */
+    private static boolean goesOnBeyond(Fork fork, Archive archive, SegmentLog log) throws IOException {
+        if (log.lastIndex() <= fork.base().index()) return false;
+        try {
+            return new ArchiveReader(archive.log(), log.fingerprintAt(log.lastIndex())).nextRecord() != null;
+        } catch (ArchiveException ofAnotherLog) {
+            return false;
+        }
+    }
+
+    private static @Nullable Lineage lineageOf(Archive archive) throws IOException {
+        try {
+            return archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
+        } catch (DamagedBlockException _) {
+            throw new ArchiveException(
+                    "Its folder histories/ is damaged or missing, so nothing says how its history follows from the replica's. Use another copy, or 'kestrel restore'.");
+        }
     }
 
     static ArchiveException differentLogs() {

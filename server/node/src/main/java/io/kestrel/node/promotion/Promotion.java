@@ -182,7 +182,7 @@ public final class Promotion implements AutoCloseable {
         Fingerprint kept = Objects.requireNonNullElse(fork == null ? null : fork.lastKeptOf(log), tipOf(log));
         var reader = new ArchiveReader(archive.log(), kept, AFTER_A_GAP);
         long reached = log.head().position();
-        while (reached < through && reader.nextRecord() instanceof LogRecord record) {
+        while (nextOf(reader, reached == through) instanceof LogRecord record) {
             reached = positionOf(record);
             if (reached > through) break;
             // First, or a crash could leave that history's events under the name of the earlier one.
@@ -196,6 +196,16 @@ public final class Promotion implements AutoCloseable {
             onPosition.accept(reached);
         }
         own.written();
+    }
+
+    /** @param hasEveryEvent if so, it reads on only for the rule changes and closed keys that follow the last */
+    private static @Nullable LogRecord nextOf(ArchiveReader reader, boolean hasEveryEvent) throws IOException {
+        try {
+            return reader.nextRecord();
+        } catch (ArchiveException damage) {
+            if (hasEveryEvent) return null;
+            throw damage;
+        }
     }
 
     private void completeDraft(SegmentLog log) throws IOException {

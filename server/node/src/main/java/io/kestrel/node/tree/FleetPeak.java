@@ -1,5 +1,7 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.wire.Decoder;
+import io.kestrel.consensus.wire.Encoder;
 import java.util.concurrent.TimeUnit;
 
 /** Read replicas are in no membership, so a dead one shows only as a count that has fallen. Thread-safe. */
@@ -25,5 +27,18 @@ final class FleetPeak {
             lastAtPeakNanos = nowNanos;
         }
         return peak;
+    }
+
+    /** Voters pass it on, so that it outlasts the restart of each. */
+    synchronized void writeTo(Encoder out, long nowNanos) {
+        out.number(peak).number(peak == 0 ? 0 : Math.max(0, nowNanos - lastAtPeakNanos));
+    }
+
+    synchronized void learnFrom(Decoder in, long nowNanos) {
+        long heard = in.number();
+        long ageNanos = in.number();
+        if (heard <= peak || ageNanos > REMEMBERED_NANOS) return;
+        peak = heard;
+        lastAtPeakNanos = nowNanos - ageNanos;
     }
 }

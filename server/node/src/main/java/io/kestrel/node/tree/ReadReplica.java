@@ -127,6 +127,7 @@ public final class ReadReplica implements Consensus {
         return !closed
                 && running instanceof Running parts
                 && parts.fetcher.hasCaughtUp()
+                && (treePosition.parent() != null || network.whyTooOld() == null)
                 && parts.search.whySuperseded() == null
                 && treePosition.disputedIndex() == TreePosition.UNDISPUTED;
     }

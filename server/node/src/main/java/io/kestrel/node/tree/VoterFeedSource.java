@@ -42,8 +42,10 @@ final class VoterFeedSource implements FeedSource {
     private final Consensus consensus;
     private final Function<Caller, CompletableFuture<FreshHead>> readIndex;
     private final Map<String, Heard> otherRoots = new ConcurrentHashMap<>();
+    private final FleetPeak peak = new FleetPeak();
     private volatile @Nullable Milestone milestone;
     private volatile long currentAtNanos;
+    private volatile long toldNanos = System.nanoTime();
     private volatile boolean measuring;
     private @Nullable Fingerprint tip;
 
@@ -56,6 +58,15 @@ final class VoterFeedSource implements FeedSource {
         this.log = log;
         this.consensus = consensus;
         this.readIndex = readIndex;
+    }
+
+    /** For each status, which a node also takes by itself. While some are missing, it tells the others, who may have restarted. */
+    long mostReplicasLately(SubtreeSummary own) {
+        long nowNanos = System.nanoTime();
+        long replicas = fleet(own).replicas();
+        long most = peak.note(replicas, nowNanos);
+        if (replicas < most && nowNanos - toldNanos > FORGET_NANOS / 2) tellTheOthers(own);
+        return most;
     }
 
     /** Voters swap summaries of their branches, so that each can speak of the whole fleet. */
@@ -130,10 +141,14 @@ final class VoterFeedSource implements FeedSource {
         long nowNanos = System.nanoTime();
         if (!measuring) currentAtNanos = nowNanos;
         forgetSilentRoots(nowNanos);
-        // Only a voter with children calls. Any of those may move here, also the one that has just left.
+        // A voter calls only if it has children, or misses some. Any of those may move here.
         measuring = hasChildren || !otherRoots.isEmpty();
         if (measuring) measureStaleness(nowNanos);
-        if (!hasChildren) return;
+        if (hasChildren) tellTheOthers(own);
+    }
+
+    private void tellTheOthers(SubtreeSummary own) {
+        toldNanos = System.nanoTime();
 
         byte[] summary = summary(own);
         for (Member voter : consensus.members()) {
@@ -168,6 +183,7 @@ final class VoterFeedSource implements FeedSource {
         Encoder out = new Encoder().text(network.self().id());
         own.writeTo(out);
         own.writeZonesTo(out);
+        peak.writeTo(out, System.nanoTime());
         return out.toBytes();
     }
 
@@ -176,5 +192,6 @@ final class VoterFeedSource implements FeedSource {
         String voter = in.text();
         SubtreeSummary subtree = SubtreeSummary.readFrom(in);
         otherRoots.put(voter, new Heard(in.hasMore() ? subtree.withZonesFrom(in) : subtree, System.nanoTime()));
+        if (in.hasMore()) peak.learnFrom(in, System.nanoTime());
     }
 }

@@ -123,6 +123,7 @@ class ImporterTest {
                         new ControlRecord.KeyClosed(position + "." + number, answer),
                         OptionalLong.of(position),
                         OptionalLong.of(number),
+                        false,
                         false));
         }
         ChainHead whole = run(root.resolve("whole"), lines);
