@@ -17,7 +17,11 @@ AnswerT = TypeVar("AnswerT", pb.ReadResult, pb.KeyLookup)
 
 
 def settle(
-    cluster: Cluster, request: pb.Append | pb.Abandon, budget: Budget, given: Sequence[Clause] = (), given_in: UUID | str | None = None
+    cluster: Cluster,
+    request: pb.Append | pb.Abandon,
+    budget: Budget,
+    given: Sequence[Clause] = (),
+    given_in: UUID | str | None = None,
 ) -> Steps[Committed]:
     """Sends the very same request until it has a final answer.
 
