@@ -111,7 +111,15 @@ public final class KestrelListeners implements BeanPostProcessor, SmartLifecycle
             // Only the bean itself can show whether its class has the annotation that its declared type lacks.
             if (takesMessages(type) && context.isSingleton(name)) context.getBean(name);
         }
-        List.copyOf(listeners.keySet()).forEach(context::getBean);
+        for (String name : List.copyOf(listeners.keySet())) {
+            if (standsForNull(context.getBean(name))) listeners.remove(name);
+        }
+    }
+
+    /** Spring's stand-in for a factory method's null shows itself in no other way. */
+    @SuppressWarnings("EqualsNull")
+    private static boolean standsForNull(Object bean) {
+        return bean.equals(null);
     }
 
     private static boolean takesMessages(Class<?> type) {

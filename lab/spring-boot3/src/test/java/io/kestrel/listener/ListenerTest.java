@@ -102,6 +102,16 @@ class ListenerTest {
 
     @Test
     @WithKestrel
+    void aListenerWhoseBeanIsNullIsLeftOut(EmbeddedKestrel node) {
+        mailing(node)
+                .withBean(Mailer.class, () -> null)
+                .run(context -> assertThat(
+                                context.getBean(KestrelListeners.class).all())
+                        .isEmpty());
+    }
+
+    @Test
+    @WithKestrel
     void oneThatWouldBeAcknowledgedBeforeItRunsIsRefused(EmbeddedKestrel node) {
         mailing(node)
                 .withUserConfiguration(AsyncMailer.class)
