@@ -92,12 +92,7 @@ class LargestFollowUpsTest extends RealProcessTest {
         start(options(1).customise(spec -> spec.plusJvmFlags("-Xmx512m", "-XX:+ExitOnOutOfMemoryError")));
         LocalNode node = cluster.nodes().getFirst();
         KestrelClient kestrel = client();
-        byte[] noise = new byte[1 << 20];
-        new Random(1).nextBytes(noise);
-        Event[] pictures = Collections.nCopies(7, Event.of("Picture").withData(Data.wrap(noise)))
-                .toArray(Event[]::new);
-        committed(kestrel.append(
-                Append.of(Event.of("Held")).followedBy(FollowUp.after(Duration.ofSeconds(15), pictures))));
+        holdWithPictures(kestrel);
         node.kill();
         node.reconfigure(spec -> spec.plusJvmFlags("-Xms60m", "-Xmx60m"));
         node.start();
@@ -118,6 +113,32 @@ class LargestFollowUpsTest extends RealProcessTest {
         node.reconfigure(spec -> spec.plusJvmFlags("-Xmx128m"));
         node.start();
         awaitCommitted(2);
+    }
+
+    @Test
+    void aLeaderThatIsTooSmallForOneFindsTheVoterThatIsNot() {
+        start(options(3).customise(spec -> spec.plusJvmFlags("-Xmx512m", "-XX:+ExitOnOutOfMemoryError")));
+        holdWithPictures(client());
+        cluster.nodes().forEach(LocalNode::kill);
+        LocalNode large = cluster.node("n3");
+        for (LocalNode small : cluster.allBut(large)) {
+            small.reconfigure(spec -> spec.plusJvmFlags("-Xms60m", "-Xmx60m"));
+            small.start();
+        }
+        cluster.allBut(large).forEach(LocalNode::awaitReady);
+
+        large.start();
+
+        awaitCommitted(1);
+    }
+
+    private static void holdWithPictures(KestrelClient kestrel) {
+        byte[] noise = new byte[1 << 20];
+        new Random(1).nextBytes(noise);
+        Event[] pictures = Collections.nCopies(7, Event.of("Picture").withData(Data.wrap(noise)))
+                .toArray(Event[]::new);
+        committed(kestrel.append(
+                Append.of(Event.of("Held")).followedBy(FollowUp.after(Duration.ofSeconds(15), pictures))));
     }
 
     private static void setRules(KestrelClient kestrel, String prefix, int count, String... types) {

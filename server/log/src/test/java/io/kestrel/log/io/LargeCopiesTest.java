@@ -7,11 +7,10 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,13 +53,13 @@ class LargeCopiesTest {
 
         public static void main(String[] arguments) throws Exception {
             try (SegmentLog log = SegmentLog.open(Path.of(arguments[0]), LogOptions.defaults())) {
-                AtomicReference<@Nullable LogEntry> held =
-                        new AtomicReference<>(LargeEntryLock.holding(() -> log.entry(1)));
+                List<LogEntry> held = new ArrayList<>();
+                held.add(LargeEntryLock.holding(() -> log.entry(1)));
                 var second = new FutureTask<>(
                         () -> LargeEntryLock.holding(() -> log.entry(1).payload().length));
                 Thread reader = Thread.ofPlatform().start(second);
-                while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) Thread.yield();
-                held.set(null);
+                while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) Thread.sleep(1);
+                assertThat(held.removeFirst().index()).isOne();
                 assertThat(second.get()).isEqualTo(ENTRY_BYTES);
             }
         }

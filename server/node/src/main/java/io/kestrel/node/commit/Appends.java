@@ -21,6 +21,7 @@ import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.followup.FollowUpTools;
+import io.kestrel.node.followup.LargerLeaderSearch;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
@@ -106,6 +107,7 @@ public final class Appends implements AutoCloseable {
 
         this.followUps = new FollowUpTimer(
                 new FollowUpTools(state, memory, crossCheck, workers),
+                new LargerLeaderSearch(consensus, network.self().id()),
                 this::followUpStep,
                 writableFormat,
                 clock::millis,

@@ -92,12 +92,16 @@ final class CostlyFollowUps {
         if (byPosition.remove(position) instanceof CostlyFollowUp held) held.release();
     }
 
+    synchronized boolean hasOneTooLarge() {
+        return !tooLarge.isEmpty();
+    }
+
     synchronized List<String> warnings() {
         return tooLarge.stream()
                 .limit(1)
                 .map(position ->
                         "The follow-up of position " + position + " is due, and too large for this leader's heap."
-                                + " Let a larger voter lead, or raise this one's -Xmx.")
+                                + " The voters take turns to try it. If this lasts, raise the -Xmx of one.")
                 .toList();
     }
 

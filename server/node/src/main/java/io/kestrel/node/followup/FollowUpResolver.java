@@ -84,6 +84,10 @@ final class FollowUpResolver {
                 page.lackedRoom() ? pageFollowUps / 4 : pageFollowUps + pageFollowUps / 4 + 1, 1, PAGE_FOLLOW_UPS);
     }
 
+    boolean hasOneTooLarge() {
+        return costly.hasOneTooLarge();
+    }
+
     /** For any thread. */
     List<String> warnings() {
         return costly.warnings();

@@ -27,6 +27,7 @@ public final class FollowUpTimer implements AutoCloseable {
     private static final int RESOLVING_THREADS = 4;
 
     private final FollowUpTools tools;
+    private final LargerLeaderSearch largerLeader;
     private final LocalState state;
     private final Supplier<@Nullable FollowUpStep> leading;
     private final IntSupplier writableFormat;
@@ -45,11 +46,13 @@ public final class FollowUpTimer implements AutoCloseable {
     /** @param leading gives the step of the current epoch, if this node has one */
     public FollowUpTimer(
             FollowUpTools tools,
+            LargerLeaderSearch largerLeader,
             Supplier<@Nullable FollowUpStep> leading,
             IntSupplier writableFormat,
             LongSupplier clock,
             Runnable wakeCommitLoop) {
         this.tools = tools;
+        this.largerLeader = largerLeader;
         this.state = tools.state();
         this.leading = leading;
         this.writableFormat = writableFormat;
@@ -104,6 +107,7 @@ public final class FollowUpTimer implements AutoCloseable {
         if (resolver == null) resolver = new FollowUpResolver(step, tools, pool);
         long restMillis = resolver.offerNextPage(view, clock);
         if (step.hasWork(view.end().chain())) wakeCommitLoop.run();
+        if (resolver.hasOneTooLarge()) largerLeader.handOverIfDue();
         return restMillis;
     }
 
