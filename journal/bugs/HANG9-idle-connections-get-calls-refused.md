@@ -13,6 +13,9 @@ also take the last connection.
 **Fix.** Connections are a group of their own. When a token is down to its last ones, calls that stay open are refused,
 and HTTP answers close their connections. An answer that could never fit says so.
 
+At first every HTTP answer closed its connection then. Callers that connect until they are refused never were, so only
+refusals do.
+
 **Test.** Both tests of `IdleConnectionsTest` failed without the fix.
 
 **Cost.** One token can hold more of the account, since it has three groups. A node takes a few percent fewer

@@ -105,7 +105,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
         return true;
     }
 
-    /** Whether it should end with its answer, to make way for the next caller. */
+    /** Whether it should end with a refusal, to make way for the next caller. */
     public boolean areConnectionsScarce() {
         return shortage.getAsBoolean();
     }

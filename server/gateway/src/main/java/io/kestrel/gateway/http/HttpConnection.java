@@ -208,16 +208,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean modern = next.head().protocolVersion().equals(HttpVersion.HTTP_1_1);
         // Its retry gets a new connection, which a balancer may give to another node.
         boolean eventSource = EventSources.sent(next.head());
-        boolean keepOpen = modern
-                && HttpUtil.isKeepAlive(next.head())
-                && !next.equals(last)
-                && !eventSource
-                && !client.areConnectionsScarce();
-        var response = new Response(channel, modern, lastWrite -> {
+        boolean keepOpen = modern && HttpUtil.isKeepAlive(next.head()) && !next.equals(last) && !eventSource;
+        var response = new Response(channel, modern, (lastWrite, staysOpen) -> {
             written = true;
-            lastWrite.addListener(_ -> onAnswered(keepOpen));
+            lastWrite.addListener(_ -> onAnswered(staysOpen));
         });
         if (eventSource) response.goesToEventSource();
+        if (client.areConnectionsScarce()) response.closeIfRefused();
         if (!keepOpen) response.header("Connection", "close");
         try {
             if (shed) throw AdmissionControl.waitedTooLong();

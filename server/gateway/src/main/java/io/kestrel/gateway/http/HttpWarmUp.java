@@ -95,7 +95,7 @@ final class HttpWarmUp {
 
     private static void answer(AppendResult answer) {
         var channel = new EmbeddedChannel();
-        var response = new Response(channel, true, _ -> {});
+        var response = new Response(channel, true, (_, _) -> {});
         response.header("Kestrel-History", new UUID(0, 0));
         response.when(CompletableFuture.completedFuture(answer), known -> HttpAnswers.send(response, known, "key"));
         channel.finishAndReleaseAll();

@@ -25,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -36,15 +37,17 @@ final class Response {
 
     private final Channel channel;
     private final boolean chunksAllowed;
-    private final Consumer<ChannelFuture> onLastWrite;
+    private final BiConsumer<ChannelFuture, Boolean> onLastWrite;
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final Body body = new Body();
     private HttpResponseStatus status = HttpResponseStatus.OK;
     private Runnable awaitWritable = () -> {};
     private boolean begun;
     private boolean toEventSource;
+    private boolean closesIfRefused;
 
-    Response(Channel channel, boolean chunksAllowed, Consumer<ChannelFuture> onLastWrite) {
+    /** @param onLastWrite also hears whether the connection stays open */
+    Response(Channel channel, boolean chunksAllowed, BiConsumer<ChannelFuture, Boolean> onLastWrite) {
         this.channel = channel;
         this.chunksAllowed = chunksAllowed;
         this.onLastWrite = onLastWrite;
@@ -77,6 +80,11 @@ final class Response {
         content.accept(out);
         out.raw("\n").close();
         finish();
+    }
+
+    /** A caller that is refused must then not keep its connection. */
+    void closeIfRefused() {
+        closesIfRefused = true;
     }
 
     void goesToEventSource() {
@@ -158,13 +166,20 @@ final class Response {
     private void finish() {
         ByteBuf rest = body.take();
         if (begun) {
-            onLastWrite.accept(channel.writeAndFlush(new DefaultLastHttpContent(rest)));
+            onLastWrite.accept(channel.writeAndFlush(new DefaultLastHttpContent(rest)), staysOpen());
             return;
         }
         begun = true;
+        if (closesIfRefused && status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) header("Connection", "close");
         headers.setInt(HttpHeaderNames.CONTENT_LENGTH, rest.readableBytes());
-        onLastWrite.accept(channel.writeAndFlush(
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, rest, headers, EmptyHttpHeaders.INSTANCE)));
+        onLastWrite.accept(
+                channel.writeAndFlush(new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1, status, rest, headers, EmptyHttpHeaders.INSTANCE)),
+                staysOpen());
+    }
+
+    private boolean staysOpen() {
+        return !headers.contains(HttpHeaderNames.CONNECTION);
     }
 
     private final class Body extends OutputStream {
