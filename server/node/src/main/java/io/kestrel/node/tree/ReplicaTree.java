@@ -75,7 +75,11 @@ public final class ReplicaTree implements AutoCloseable {
         Map<String, Object> details = new LinkedHashMap<>();
         long replicas = source.fleet(feeder.subtree()).replicas();
         details.put("replicas", replicas);
-        details.put("replicasLately", peak.note(replicas, System.nanoTime()));
+        details.put(
+                "replicasLately",
+                source instanceof VoterFeedSource root
+                        ? root.mostReplicasLately(feeder.subtree())
+                        : peak.note(replicas, System.nanoTime()));
         details.put("depth", source.depth());
         if (!self.zone().isEmpty()) details.put("zone", self.zone());
         details.put("peerBytesSent", network.sentBytes());
