@@ -20,14 +20,13 @@ import java.util.function.Consumer;
  * has the whole epoch before it, and their verdicts are final. Only the commit loop's thread uses it.
  */
 final class OrderGate {
-    /** Its predecessor may have been refused or lost, or judged in an earlier epoch. Its client knows, and sends it again. */
+    /** Its predecessor may have been refused or lost, or judged in an earlier epoch. Its client sends it again. */
     static final long LONGEST_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** At least so many are remembered. By then their clients have the answers, and no longer name them. */
     private static final int JUDGED_KEPT = 16_384;
 
-    private static final UnavailableException OUT_OF_ORDER =
-            new UnavailableException("an earlier append on one of its tags has not been judged yet", Duration.ZERO);
+    private static final String OUT_OF_ORDER = "an earlier append on one of its tags has not been judged yet";
 
     private record Hold(long predecessor, long sinceNanos) {}
 
@@ -81,7 +80,7 @@ final class OrderGate {
             Queue<PendingAppend> successors = Objects.requireNonNull(byPredecessor.get(predecessor));
             successors.remove();
             if (successors.isEmpty()) byPredecessor.remove(predecessor);
-            oldest.getKey().giveUp(OUT_OF_ORDER);
+            oldest.getKey().giveUp(new UnavailableException(OUT_OF_ORDER, Duration.ZERO));
         }
         return !held.isEmpty();
     }
