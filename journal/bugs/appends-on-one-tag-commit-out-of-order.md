@@ -7,7 +7,7 @@
 **Cause.** The client ordered only the starts. Large requests, cold look-ups, confirmations by a second voter and resends all take paths of their own.
 
 **Fix.** Each append has a random number, and names the unanswered one before it on each of its tags (`TagOrder`). The leader's serial step holds it until those have been judged in the same epoch
-(`OrderGate`). Everything before that step still runs side by side. After 250 ms it is Refused, and the client sends it again once its predecessors have been sent again, or have ended.
+(`OrderGate`). Everything before that step still runs side by side. After 250 ms it is Refused, and the client sends it again while its predecessors are under way.
 
 | Option, weighed by argument | Verdict |
 |---|---|
@@ -22,5 +22,11 @@ Python and TypeScript promise no order between calls that are under way together
 
 **Tests.** `AppendOrderTest`, `FrontsTest.anAppendIsNotJudgedBeforeItsPredecessor`, and the first of `AppendTest`.
 
-**Cost.** A field in requests and bundles, of 8 bytes for each number. The leader remembers up to 32,768. An Invalid append holds up its successors for 250 ms. Blocking appends are not numbered unless
+**Cost.** A field in requests and bundles, of 8 bytes for each number. The leader remembers up to 32,768. Blocking appends are not numbered unless
 an asynchronous one is before them. The benchmarks' buyers share a show's tag and have no order, so they use `inAnyOrder()`.
+
+**A failed first version.** An independent check (`java-ordered-appends-waste-a-hot-tags-turns`) put a crowd on a promo code. Sales that shared only the show's tag had a p99 of 7 s, against 0.1 s before.
+
+- A refused append waited until its predecessor *ended*, but a loser's answer is held back for seconds. It is now sent again at once (`TagOrderTest`).
+- A loser spent its turn waiting for its own client's first attempts, which were deferred to the end of that turn. They are let through before it.
+- Each Invalid append cost its successors 250 ms. The client sends them again as soon as it has that answer (`TagOrderTest`).

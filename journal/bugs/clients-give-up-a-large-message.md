@@ -21,3 +21,6 @@ is large, for as long as the node gives its status on a second connection. A `Re
 
 **Cost.** In Python and TypeScript a connection that is dropped in silence in the middle of a large message is left only by gRPC's keepalive, after 10 to 20 s. Python's blocking client
 starts up to two threads for a read of events or a consumer's call. Their subscriptions still go by a timer that doubles, on messages of about 1 MiB.
+
+**Later.** An independent check (`client-subscription-on-a-slow-link-never-delivers`) showed that TypeScript's timer never doubled, since each new stream's empty first message reset it. Only a later
+message that comes promptly does (`read.test.ts`). And asyncio's unary calls show their headers only with the whole answer, so it too makes the call as a stream of one request.

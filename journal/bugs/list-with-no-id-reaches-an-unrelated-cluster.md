@@ -17,3 +17,6 @@ must go on working. That also holds for one silent address beside one that answe
 
 **Cost.** The addresses are kept in memory, up to 128. A list needs the id if most of it is silent, and has been since before the answering nodes started. So does a restored cluster's, with one such address.
 Nodes of the previous release list none.
+
+**Later.** An independent check (`client-list-with-frozen-replicas-is-refused`) was refused by a healthy cluster, with a list of replicas that had other names, or whose one live replica had restarted. So
+former replicas may hide under other names as voters may, and the rule for unrelated clusters does not apply if a replica answers.

@@ -28,3 +28,12 @@ def test_the_cluster_that_answers(given: str, voters: str, silent: str, rehearsa
         status.ancestors.add(same_cluster=False)
 
     assert (Unheard(list(given), {"a": status}, list(silent)).doubt_about("h") is None) == taken
+
+
+@pytest.mark.parametrize(("given", "role"), [("ARS", NodeStatus.FOLLOWER), ("atu", NodeStatus.REPLICA)])
+def test_hung_replicas_may_have_other_names_or_be_unknown_to_another(given: str, role: NodeStatus.Role) -> None:
+    status = NodeStatus(node="a", history="h", role=role)
+    status.details.update({"tree": {"knownAddresses": ["r", "s"]}})
+    status.members.add(id="a", grpc_address="a", voter=role != NodeStatus.REPLICA)
+
+    assert Unheard(list(given), {given[0]: status}, list(given[1:])).doubt_about("h") is None

@@ -9,6 +9,9 @@ import { Watch } from "./watch.js";
 const FIRST_TIMEOUT_MILLIS = 2_000;
 /** A node that has stalled for over a second checks whether its caller is still there. */
 const RECEIVE_SILENCE_MILLIS = 1_200;
+// After a handler has blocked the event loop, gRPC's deadline would fire before the messages that came meanwhile are read.
+const LONGEST_BLOCK_MILLIS = 300_000;
+const READ_MILLIS = 200;
 
 /** Every answer that hands out a position has it. */
 export function appliedTerm(reply: object): bigint {
@@ -42,12 +45,17 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
       ? Math.min(deadline.remaining, patience)
       : deadline.remaining;
   const { history } = cluster.pin;
-  const call = node.connection.unary(method, request, cluster.headers(), timeout, deadline.remaining);
+  const isReceive = method.name === "Receive";
+  const slack = isReceive ? LONGEST_BLOCK_MILLIS : 0;
+  const call = node.connection.unary(method, request, cluster.headers(), timeout + slack, deadline.remaining);
+  let expiry: NodeJS.Timeout | undefined = isReceive
+    ? setTimeout(() => (expiry = setTimeout(call.cancel, READ_MILLIS)), timeout)
+    : undefined;
   const stopListening = deadline.onAbort(call.cancel);
   const dueAt = performance.now() + patience;
   const looksStuck = () => {
     const [isOverdue, hasBetter] = [performance.now() >= dueAt, isOutranked(cluster.nodes, node, avoided)];
-    if (method.name !== "Receive") return isOverdue || hasBetter;
+    if (!isReceive) return isOverdue || hasBetter;
     // Messages that were dealt to a cancelled Receive would lose an attempt.
     if (node.silent && performance.now() - node.askedAt < RECEIVE_SILENCE_MILLIS) return false;
     return (isOverdue && !node.serves) || hasBetter;
@@ -61,6 +69,7 @@ export async function attempt<I extends DescMessage, O extends DescMessage>(
   } catch (error) {
     throw watch.hasGivenUp ? new Error("it did not answer in time") : error;
   } finally {
+    clearTimeout(expiry);
     watch.stop();
     stopListening();
   }

@@ -38,6 +38,8 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
 ): AsyncGenerator<MessageShape<O>> {
   let deadline = source.deadline();
   let avoided: Node | undefined;
+  // gRPC shows only whole messages, which may be slow to arrive. So each silence doubles the wait, until one comes promptly.
+  let silences = 0;
   for (let failures = 0; ; failures++) {
     const node = await cluster.choose(deadline, forStream, avoided);
     const preparing = node && source.prepare?.(deadline);
@@ -57,13 +59,17 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
       const messages = stream[Symbol.asyncIterator]();
       const stopListening = deadline.onAbort(() => stream.cancel());
       try {
-        while (!deadline.aborted && !leavesLeader) {
+        for (let taken = 0; !deadline.aborted && !leavesLeader; taken++) {
           // It runs only while a message is awaited, so a slow taker is not mistaken for a silent node.
           const patience = Math.min(
-            SILENT_MILLIS * 2 ** Math.min(failures, 3),
+            SILENT_MILLIS * 2 ** Math.min(silences, 4),
             source.finite ? deadline.remaining : Infinity,
           );
-          const silence = setTimeout(() => stream.destroy(new Error("it has gone silent")), patience);
+          const awaitedAt = performance.now();
+          const silence = setTimeout(() => {
+            silences++;
+            stream.destroy(new Error("it has gone silent"));
+          }, patience);
           const next = await messages.next().finally(() => clearTimeout(silence));
           if (next.done && source.finite) return;
           if (next.done || deadline.aborted) break;
@@ -72,6 +78,8 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
             reason = "it has fallen behind";
             break;
           }
+          // A subscription's first message is empty, and says nothing of the link.
+          if (taken > 0 && performance.now() - awaitedAt < SILENT_MILLIS / 2) silences = 0;
           yield next.value;
           failures = 0;
           deadline = source.deadline();

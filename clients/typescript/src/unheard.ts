@@ -1,4 +1,4 @@
-import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
+import { NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { split } from "./hosts.js";
 
 /**
@@ -10,8 +10,10 @@ export class Unheard {
   readonly besideARehearsal: boolean;
   readonly #held: string[] = [];
   readonly #silent: number;
-  /** How many of its voters may be among `addresses`, under a name that it does not know. */
+  /** How many of its nodes may be among `addresses`, under a name that it does not know. */
   readonly #unplaced: number;
+  /** A list that has one read replica is likely to have more. */
+  readonly #besideAReplica: boolean;
 
   /**
    * @param answers of one cluster
@@ -42,7 +44,12 @@ export class Unheard {
       if (hasOtherNames ? given.includes(grpcAddress) : grpcAddress !== "") unplaced.delete(id);
     }
     for (const { node } of nodes) unplaced.delete(node);
-    this.#unplaced = unplaced.size;
+    const isAVoters = (address: string) => members.some(({ voter, grpcAddress }) => voter && grpcAddress === address);
+    const replicas = [...knownOnce].filter(
+      (address) => hasOtherNames && !given.includes(address) && !isAVoters(address),
+    );
+    this.#unplaced = unplaced.size + replicas.length;
+    this.#besideAReplica = nodes.some(({ role }) => role === NodeStatus_Role.REPLICA);
   }
 
   /** For a list with no id: why the cluster that answered cannot be taken for the one that is meant. */
@@ -51,7 +58,7 @@ export class Unheard {
     const silentStrangers = this.addresses.length <= this.#unplaced ? 0 : this.#silent;
     const doubtful = this.besideARehearsal
       ? silentStrangers > 0 || this.addresses.length >= this.#held.length
-      : silentStrangers > this.#held.length;
+      : !this.#besideAReplica && silentStrangers > this.#held.length;
     if (this.addresses.length === 0 || !doubtful) return undefined;
     return (
       `there is no answer from ${this.addresses.join(", ")}, where the cluster ${answering} has no member, so ` +

@@ -115,3 +115,9 @@ test("more subscriptions than a connection carries are all served", { timeout: 6
     await Promise.all(Array.from({ length: 50 }, () => kestrel.subscribeInBatches([]).next()));
   }
 });
+
+test("a subscription waits longer for each delivery that is slow to arrive", { timeout: 120_000 }, async (t) => {
+  const slow = [{ through: 0n }, 2_500, { through: 1n, events: [stored(1)] }, HANG];
+  const { kestrel } = await scripted(t, { read: [{ head: 1n }], subscribe: [slow] });
+  assert.equal((await kestrel.subscribe([]).next()).value?.position, 1);
+});

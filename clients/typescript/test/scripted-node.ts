@@ -12,7 +12,7 @@ export const HISTORY = "0194a3c0-0000-7000-8000-000000000001";
 export const BREAK = Symbol("the call fails");
 export const HANG = Symbol("the call is never answered");
 
-/** For a stream, a step is the list of what that stream sends. A promise is a reply that comes later. */
+/** For a stream, a step is the list of what it sends, and pauses in milliseconds. A promise is a reply that comes later. */
 type Step = object | typeof BREAK | typeof HANG;
 type Script = Partial<Record<keyof typeof Store.method, Step[]>>;
 
@@ -34,7 +34,7 @@ export async function scripted(
   const serve = (method: DescMethod, answer: (request: unknown, headers: grpc.Metadata) => Step) =>
     server.register(
       `/${method.parent.typeName}/${method.name}`,
-      (call: any, reply?: grpc.sendUnaryData<object>) => {
+      async (call: any, reply?: grpc.sendUnaryData<object>) => {
         const step = answer(call.request, call.metadata);
         const broken = { code: grpc.status.UNAVAILABLE, details: "broken" };
         if (step === HANG) return;
@@ -43,7 +43,8 @@ export async function scripted(
         for (const message of step as Step[]) {
           if (message === HANG) return;
           if (message === BREAK) return call.emit("error", broken);
-          call.write(message);
+          if (typeof message === "number") await new Promise((resolve) => setTimeout(resolve, message));
+          else call.write(message);
         }
         call.end();
       },

@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { NodeStatusSchema } from "../src/generated/kestrel/v1/admin_pb.js";
+import { NodeStatus_Role, NodeStatusSchema } from "../src/generated/kestrel/v1/admin_pb.js";
 import { Unheard } from "../src/unheard.js";
 
 // Each letter is an address.
@@ -27,3 +27,23 @@ for (const [given, voters, silent, rehearsal, taken] of [
     assert.equal(unheard.doubtAbout("h") === undefined, taken);
   });
 }
+
+test("hung replicas may have other names, or be unknown to another", () => {
+  for (const [answering, silent, role] of [
+    ["A", ["R", "S"], NodeStatus_Role.FOLLOWER],
+    ["a", ["t", "u"], NodeStatus_Role.REPLICA],
+  ] as const) {
+    const members = [{ id: "a", grpcAddress: "a", voter: role !== NodeStatus_Role.REPLICA }];
+    const status = create(NodeStatusSchema, {
+      node: "a",
+      history: "h",
+      role,
+      members,
+      details: { tree: { knownAddresses: ["r", "s"] } },
+    });
+    assert.equal(
+      new Unheard([answering, ...silent], new Map([[answering, status]]), silent).doubtAbout("h"),
+      undefined,
+    );
+  }
+});

@@ -34,10 +34,14 @@ class Unheard:
         self._held = len(held)
         self._silent = sum(address in silent for address in self.addresses)
         self.beside_a_rehearsal = any(not ancestor.same_cluster for node in nodes for ancestor in node.ancestors)
-        # Its voters may be in the list under names that it does not know.
+        # Its nodes may be in the list under names that it does not know.
         known = listed - {""} if listed.issuperset(held) else given
         placed = {member.id for member in members if member.grpc_address in known} | {node.node for node in nodes}
         self._unplaced = len({member.id for member in members if member.voter} - placed)
+        if not listed.issuperset(held):
+            self._unplaced += len(known_once - set(given) - {member.grpc_address for member in members if member.voter})
+        # A list that has one read replica is likely to have more.
+        self._beside_a_replica = any(node.role == NodeStatus.REPLICA for node in nodes)
 
     def doubt_about(self, answering: str) -> str | None:
         """For a list with no id: why the cluster that answered cannot be taken for the one that is meant."""
@@ -46,7 +50,7 @@ class Unheard:
         if self.beside_a_rehearsal:
             doubtful = silent_strangers > 0 or len(self.addresses) >= self._held
         else:
-            doubtful = silent_strangers > self._held
+            doubtful = not self._beside_a_replica and silent_strangers > self._held
         if not self.addresses or not doubtful:
             return None
         return (

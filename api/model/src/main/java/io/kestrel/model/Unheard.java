@@ -14,9 +14,11 @@ import java.util.stream.Collectors;
  *
  * @param silent how many of them let the request wait, and did not turn the connection away
  * @param held how many of the list are the answering cluster's
- * @param unplaced how many of its voters may be among {@code addresses}, under a name that it does not know
+ * @param unplaced how many of its nodes may be among {@code addresses}, under a name that it does not know
+ * @param besideAReplica a list that has one read replica is likely to have more
  */
-public record Unheard(List<String> addresses, int silent, int held, int unplaced, boolean besideARehearsal) {
+public record Unheard(
+        List<String> addresses, int silent, int held, int unplaced, boolean besideAReplica, boolean besideARehearsal) {
     /**
      * @param answers of one cluster, by {@link HostAddress}
      * @param silent likewise
@@ -49,11 +51,20 @@ public record Unheard(List<String> addresses, int silent, int held, int unplaced
                     : !member.grpcAddress().isEmpty()) unplaced.remove(member.id());
         }
         nodes.forEach(node -> unplaced.remove(node.node()));
+        long replicas = nodes.stream()
+                .flatMap(node -> knownTo(node).stream())
+                .distinct()
+                .filter(address -> hasOtherNames && !list.contains(address))
+                .filter(address -> members.stream()
+                        .noneMatch(
+                                member -> member.voter() && member.grpcAddress().equals(address)))
+                .count();
         return new Unheard(
                 unheard,
                 (int) unheard.stream().filter(silent::contains).count(),
                 held.size(),
-                unplaced.size(),
+                unplaced.size() + (int) replicas,
+                nodes.stream().anyMatch(node -> node.role() == NodeStatus.Role.REPLICA),
                 nodes.stream().flatMap(node -> node.ancestors().stream()).anyMatch(each -> !each.sameCluster()));
     }
 
@@ -61,7 +72,9 @@ public record Unheard(List<String> addresses, int silent, int held, int unplaced
     public Optional<String> doubtAbout(ClusterId answering) {
         // A paused node is silent, while a stale address usually refuses.
         int silentStrangers = addresses.size() <= unplaced ? 0 : silent;
-        boolean doubtful = besideARehearsal ? silentStrangers > 0 || addresses.size() >= held : silentStrangers > held;
+        boolean doubtful = besideARehearsal
+                ? silentStrangers > 0 || addresses.size() >= held
+                : !besideAReplica && silentStrangers > held;
         if (addresses.isEmpty() || !doubtful) return Optional.empty();
         return Optional.of(
                 "there is no answer from %s, where the cluster %s has no member, so another may be meant. If not, write %s@ before the addresses"

@@ -80,7 +80,11 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     protected void onEnd() {
-        if (place != null) place.leave();
+        if (place == null) return;
+        // A node may answer from its own index that a key is closed.
+        place.leave(settled[0] instanceof Committed
+                || settled[0] instanceof Conflict
+                || (settled[0] instanceof Declined declined && !declined.duplicate()));
         place = null;
     }
 

@@ -153,6 +153,7 @@ final class ClusterRoute extends Route implements Store {
     private void retry(Call<?> call) {
         // From here on, no attempt that is still out is the latest.
         call.attempts++;
+        if (call instanceof AppendCall append && append.place != null) append.place.onAttemptFailed();
         alert = true;
         retries(call.kind).add(call, System.nanoTime());
     }

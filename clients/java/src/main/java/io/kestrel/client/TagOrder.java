@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Has a client's appends that share a tag judged in the order of their calls. Each names the unanswered one before it on each of its
  * tags, and the leader keeps to that. So any number can be under way at once. Only the loop uses it.
  *
- * <p>An append is sent again only once its predecessors have been sent again too, or have ended. Otherwise it would be refused again.
+ * <p>An append is sent only while its predecessors are under way, and not while one of them waits to be sent again.
  */
 final class TagOrder {
     enum Mode {
@@ -32,8 +32,8 @@ final class TagOrder {
         private final long number = nextNumber++;
         private final List<Link> links = new ArrayList<>();
 
-        /** Of all that this client has sent with an order, which was its latest. 0 if none. */
-        private long sentAs;
+        /** Its latest attempt had an order, and has not failed. */
+        private boolean underWay;
 
         private boolean held;
 
@@ -41,7 +41,12 @@ final class TagOrder {
             this.call = call;
         }
 
-        void leave() {
+        void onAttemptFailed() {
+            underWay = false;
+        }
+
+        /** @param judged if not, the leader would wait for it in vain, so those that name it are sent again */
+        void leave(boolean judged) {
             held = false;
             for (Link link : links) {
                 if (link.before != null) link.before.after = link.after;
@@ -49,12 +54,13 @@ final class TagOrder {
                 else if (link.before != null) lastOfTag.put(link.tag, link.before);
                 else lastOfTag.remove(link.tag);
             }
-            wakeSuccessors();
+            wakeSuccessors(!judged);
         }
 
-        private void wakeSuccessors() {
+        private void wakeSuccessors(boolean alsoUnderWay) {
             for (Link link : links) {
-                if (link.after != null && link.after.place.held) wake(link.after.place);
+                if (link.after != null && (link.after.place.held || (alsoUnderWay && link.after.place.underWay)))
+                    wake(link.after.place);
             }
         }
     }
@@ -80,7 +86,6 @@ final class TagOrder {
     private final Map<String, Link> lastOfTag = new HashMap<>();
     private final Queue<Place> woken = new ArrayDeque<>();
     private long nextNumber = new SecureRandom().nextLong();
-    private long sent;
 
     /** Until the cluster says that it keeps an order, an append waits here for the answers to its predecessors. */
     private boolean leaderKeepsIt;
@@ -117,21 +122,21 @@ final class TagOrder {
         for (Link link : place.links) {
             if (link.before == null) continue;
             predecessors.add(link.before.place.number);
-            place.held = !leaderKeepsIt
-                    || link.before.place.sentAs <= place.sentAs
-                    || predecessors.size() > CallOrder.MOST_PREDECESSORS;
+            place.held =
+                    !leaderKeepsIt || !link.before.place.underWay || predecessors.size() > CallOrder.MOST_PREDECESSORS;
             if (place.held) return true;
         }
         call.order = leaderKeepsIt ? CallOrder.of(place.number, List.copyOf(predecessors)) : null;
         if (leaderKeepsIt) {
-            place.sentAs = ++sent;
-            place.wakeSuccessors();
+            place.underWay = true;
+            place.wakeSuccessors(false);
         }
         return false;
     }
 
     private void wake(Place place) {
         place.held = false;
+        place.underWay = false;
         if (woken.isEmpty()) route.loop.later(this::dispatchWoken);
         woken.add(place);
     }

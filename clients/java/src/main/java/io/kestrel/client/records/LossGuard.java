@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.ser.BeanSerializer;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
@@ -32,6 +34,7 @@ import java.sql.Time;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Calendar;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,15 +77,21 @@ final class LossGuard extends BeanSerializerModifier {
         List<PropertyWriter> written = new ArrayList<>();
         usual.properties().forEachRemaining(written::add);
         List<Field> unnamed = new ArrayList<>();
-        int spareProperties = written.size();
+        Map<Field, AnnotatedMember> named = new LinkedHashMap<>();
         for (Field field : OwnFields.stateOf(beanClass)) {
-            if (written.stream().anyMatch(property -> shows(property, field))) spareProperties--;
-            else unnamed.add(field);
+            written.stream()
+                    .filter(property -> shows(property, field))
+                    .findFirst()
+                    .ifPresentOrElse(property -> named.put(field, property.getMember()), () -> unnamed.add(field));
         }
+        int spareProperties = written.size() - named.size();
         // Such a field would come back for as long as it had its first value, and so pass the application's tests.
         if (!unnamed.isEmpty() && unnamed.size() > spareProperties)
             throw new IllegalArgumentException(leftOut(unnamed.get(0)));
-        return unnamed.isEmpty() ? usual : new FieldsThatComeBack(usual, unnamed);
+        named.entrySet()
+                .removeIf(each -> each.getValue() instanceof AnnotatedField
+                        || !each.getKey().trySetAccessible());
+        return unnamed.isEmpty() && named.isEmpty() ? usual : new FieldsThatComeBack(usual, unnamed, named);
     }
 
     private static String leftOut(Field field) {
@@ -269,12 +278,14 @@ final class LossGuard extends BeanSerializerModifier {
         }
     }
 
-    /** A getter may show a field under another name. Reading the object back tells that from a field that is lost. */
+    /** A getter may show a field under another name, or convert it. Reading the object back tells that from a field that is lost. */
     private static final class FieldsThatComeBack extends JsonSerializer<Object> implements ResolvableSerializer {
         private final BeanSerializer usual;
         private final List<Field> fields;
+        private final Map<Field, AnnotatedMember> getters;
 
-        FieldsThatComeBack(BeanSerializer usual, List<Field> fields) {
+        FieldsThatComeBack(BeanSerializer usual, List<Field> fields, Map<Field, AnnotatedMember> getters) {
+            this.getters = getters;
             this.usual = usual;
             this.fields = fields;
         }
@@ -286,8 +297,23 @@ final class LossGuard extends BeanSerializerModifier {
 
         @Override
         public void serialize(Object bean, JsonGenerator json, SerializerProvider provider) throws IOException {
+            List<Field> converted = new ArrayList<>(0);
+            getters.forEach((field, getter) -> {
+                if (OwnFields.isConverted(field, bean, getter.getValue(bean))) converted.add(field);
+            });
+            if (fields.isEmpty() && converted.isEmpty()) {
+                usual.serialize(bean, json, provider);
+                return;
+            }
             try (TokenBuffer alone = new TokenBuffer(json.getCodec(), false)) {
                 usual.serialize(bean, alone, provider);
+                for (Field field : converted) {
+                    if (!comesBack(field, bean, alone.asParser()))
+                        throw JsonMappingException.from(
+                                json,
+                                field.getDeclaringClass().getName() + "." + field.getName()
+                                        + " would come back changed. Have its getter return it as it is.");
+                }
                 for (Field field : fields) {
                     if (!comesBack(field, bean, alone.asParser()))
                         throw JsonMappingException.from(json, leftOut(field));

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The fields that a class adds to a list, a map, a number or the like, which Jackson writes as if it were the JDK's own. */
 final class OwnFields {
@@ -56,6 +58,22 @@ final class OwnFields {
             if (isPromised(field, declared.containedType(i))) return true;
         }
         return declared.getContentType() != null && isPromised(field, declared.getContentType());
+    }
+
+    /** Whether a getter plainly shows something else. A defensive copy need not be equal, so only plain values and sizes are compared. */
+    static boolean isConverted(Field accessible, Object owner, @Nullable Object shown) {
+        try {
+            Object held = accessible.get(owner);
+            if (held instanceof Collection<?> all)
+                return shown instanceof Collection<?> some && some.size() != all.size();
+            if (held instanceof Map<?, ?> all) return shown instanceof Map<?, ?> some && some.size() != all.size();
+            boolean isPlain = held instanceof Enum || (held instanceof Comparable && isOfTheJdk(held.getClass()));
+            return isPlain
+                    && !Objects.equals(held, shown)
+                    && !String.valueOf(held).equals(String.valueOf(shown));
+        } catch (IllegalAccessException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 
     /** The collections of a library keep their elements in fields of their own, and must not be refused for those. */

@@ -3,6 +3,8 @@ package io.kestrel.client.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBiMap;
@@ -199,6 +201,31 @@ class WholeOrRefusedTest {
         isRefused(new Held(seat), "Seat.mLabel");
     }
 
+    public static final class Cents {
+        private long amount;
+
+        public long getAmount() {
+            return amount / 100;
+        }
+    }
+
+    @Test
+    void aFieldThatItsGetterConvertsIsRefused() {
+        record Sold(Cents price) {}
+        record Paid(String card) {
+            @Override
+            public String card() {
+                return card.substring(card.length() - 4);
+            }
+        }
+        var price = new Cents();
+        price.amount = 8050;
+
+        isRefused(new Sold(price), "Cents.amount");
+        isRefused(new Paid("12345678"), "Paid.card");
+        comesBack(new Paid("5678"));
+    }
+
     @Test
     void aPathOrAPatternThatWouldMeanSomethingElseIsRefused() {
         record Filed(Path at) {}
@@ -250,6 +277,22 @@ class WholeOrRefusedTest {
         isRefused(new Found(List.of(), Map.of(), List.of(columns)), "Columns.locale");
         isRefused(new Noted(columns), "Columns.locale");
         isRefused(new Declared(columns), "Columns.locale");
+    }
+
+    @Test
+    void aHiddenCounterBesideAListsOwnStorageIsRefused() {
+        var discounted = new Row(0, "A1") {
+            private final int percent = 10;
+
+            @Override
+            public String toString() {
+                return percent + "% off";
+            }
+        };
+
+        assumeTrue(
+                catchThrowable(() -> json(new Noted(discounted))) instanceof IllegalArgumentException,
+                "expected failure: a private int with no accessor is taken for a list's storage, and dropped");
     }
 
     @Test

@@ -29,8 +29,13 @@ class BarePositionTest extends RealProcessTest {
         String lost = vouchAtPositionOne(() -> committed(at(cluster.leader()).settle(sale("Z2", "cy"))));
 
         assertThat(sell("Kestrel-History", lost)).isEqualTo(422);
-        for (String command :
-                List.of("append SeatSold --unless tag=seat:A1", "tail", "read", "read --count", "read --export"))
+        for (String command : List.of(
+                "append SeatSold --unless tag=seat:A1",
+                "tail",
+                "read",
+                "read --count",
+                "read --export",
+                "consumer create mail"))
             assertThat(kestrel((command + " --after 2 --history " + lost).split(" "))
                             .endedWith(ExitCode.INVALID))
                     .matches(run -> (run.out() + run.err()).contains("is a position of the history " + lost));

@@ -81,10 +81,11 @@ final class TurnKeeper implements AutoCloseable {
             return;
         }
 
-        Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), pending.group, 0), () -> {
-            pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
-            if (!pending.isAnswered()) next.accept(pending);
-        });
+        Attempt attempt = new Attempt(
+                contest, Sender.of(pending.caller.client(), pending.group, 0), pending.caller.order() != null, () -> {
+                    pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
+                    if (!pending.isAnswered()) next.accept(pending);
+                });
         post(() -> {
             attempts.put(pending, attempt);
             turns.onAttempt(attempt, System.nanoTime());

@@ -89,9 +89,20 @@ final class Line<T> {
         } else {
             waitForTheHerd(nowNanos);
         }
+        if (attempt.keepsOrder) letPredecessorsThrough(attempt, nowNanos);
         // One that comes back late is let through as well. It has waited longer than whoever has the turn now.
         // The number alone proves nothing: it may be that of a round in an earlier line of this contest.
         letThrough(attempt, earlier.round == round && holders > 0, nowNanos);
+    }
+
+    /** Otherwise it would spend its turn waiting for attempts that wait for the end of that turn. */
+    private void letPredecessorsThrough(Attempt attempt, long nowNanos) {
+        for (int left = deferred.size(); left > 0; left--) {
+            Attempt earlier = deferred.remove();
+            if (earlier.keepsOrder && earlier.sender.client() == attempt.sender.client())
+                letThrough(earlier, false, nowNanos);
+            else deferred.add(earlier);
+        }
     }
 
     void onJudged(Attempt attempt, boolean won, long nowNanos) {

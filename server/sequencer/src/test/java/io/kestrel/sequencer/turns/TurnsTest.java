@@ -97,6 +97,22 @@ class TurnsTest {
     }
 
     @Test
+    void aTurnIsNotSpentWaitingForTheSameClientsDeferredAttempt() {
+        Turns<Integer> line = new Turns<>(100, _ -> {});
+        List<String> proceeded = new ArrayList<>();
+        Sender loser = new Sender(7, 1);
+        line.onLoss(new Loss(PROMO, 1, loser), null, Long.MAX_VALUE, 1, 0);
+        line.onLoss(new Loss(PROMO, 2, loser), null, Long.MAX_VALUE, 2, 0);
+
+        line.onAttempt(new Attempt(PROMO, new Sender(9, 3), true, () -> proceeded.add("another's")), 0);
+        line.onAttempt(new Attempt(PROMO, new Sender(8, 2), true, () -> proceeded.add("earlier")), 0);
+        assertThat(proceeded).isEmpty();
+        line.onAttempt(new Attempt(PROMO, new Sender(8, 1), true, () -> proceeded.add("retry")), 0);
+
+        assertThat(proceeded).containsExactly("earlier", "retry");
+    }
+
+    @Test
     void aLoserIsNotTakenForOneOnAnotherTagWithTheSameHashCode() {
         List<Integer> answered = new ArrayList<>();
         Turns<Integer> calm = new Turns<>(100, answered::add);
