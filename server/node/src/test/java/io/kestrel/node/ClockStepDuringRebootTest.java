@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.io.CheckedFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines come back from a reboot with clocks that are an hour ahead. */
 @EnabledOnOs(OS.LINUX)
@@ -21,10 +25,16 @@ class ClockStepDuringRebootTest {
     @TempDir
     Path directory;
 
-    @Test
-    void oneVoterThatHasMeasuredTheOutageOutweighsTheOthers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneVoterThatHasMeasuredTheOutageOutweighsTheOthers(boolean itsProcessRestarts) {
         try (var nodes = new WholeNodes(directory)) {
-            rebootAnHourAhead(nodes, List.of("n1", "n2"));
+            rebootAnHourAhead(nodes, List.of("n1", "n2"), () -> {
+                if (!itsProcessRestarts) return;
+
+                nodes.stop("n3");
+                nodes.start("n3");
+            });
 
             assertThat(isASaleOnTime(nodes)).isTrue();
             await(() ->
@@ -32,39 +42,88 @@ class ClockStepDuringRebootTest {
         }
     }
 
+    @Test
+    void oneThatBootsSlowAndIsCorrectedBeforeTheOthersStartSetsNobodyBack() throws IOException {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            WholeNodes.VOTERS.forEach(nodes::stop);
+            for (String id : WholeNodes.VOTERS) Files.delete(nodes.disk(id).resolve("clock"));
+            nodes.clockErrors.put("n3", Duration.ofHours(-1));
+            nodes.start("n3");
+            nodes.clockErrors.clear();
+            Instant corrected = Instant.now();
+
+            List.of("n1", "n2").forEach(nodes::start);
+
+            nodes.sellThrough("n3", "seat:A1");
+            assertThat(timeOfASecondSale(nodes)).isAfter(corrected.minusSeconds(60));
+        }
+    }
+
+    @Test
+    void norDoesOneThatWasAlwaysSlow() {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.clockErrors.put("n3", Duration.ofHours(-1));
+            nodes.found();
+            List.of("n1", "n3").forEach(nodes::stop);
+            nodes.start("n3");
+            await(() -> nodes.status("n3").ready());
+
+            startAfterAReboot(nodes, "n1");
+
+            await(() ->
+                    String.valueOf(nodes.status("n3").details().get("warnings")).contains("behind the other voters'"));
+            Instant outvoted = Instant.now();
+            nodes.sellThrough("n3", "seat:A1");
+            await(() -> !String.valueOf(nodes.status(nodes.leader()).details().get("warnings"))
+                    .contains("ahead of"));
+            assertThat(timeOfASecondSale(nodes)).isAfter(outvoted.minusSeconds(60));
+        }
+    }
+
     /** Expected to fail: every disk and every clock is as it would be after an outage of an hour. */
     @Test
     void theStepIsHeldBackIfNoMachineHasStayedUp() {
         try (var nodes = new WholeNodes(directory)) {
-            rebootAnHourAhead(nodes, WholeNodes.VOTERS);
+            rebootAnHourAhead(nodes, WholeNodes.VOTERS, () -> {});
 
             Assumptions.assumeTrue(
                     isASaleOnTime(nodes), "expected failure: a step while every machine is down is believed");
         }
     }
 
-    private static void rebootAnHourAhead(WholeNodes nodes, List<String> ids) {
+    private static void rebootAnHourAhead(WholeNodes nodes, List<String> ids, Runnable meanwhile) {
         nodes.found();
         nodes.sellThrough("n3", "seat:A1");
+        var note = new CheckedFile(nodes.disk("n3").resolve("clock"), 1);
+        // Its last byte says that the others' clocks agree.
+        await(() -> note.read().filter(bytes -> bytes[bytes.length - 1] != 0).isPresent());
         ids.forEach(nodes::stop);
+        meanwhile.run();
         for (String id : ids) {
-            new CheckedFile(nodes.disk(id).resolve("clock"), 1)
-                    .write(new Encoder()
-                            .text("an earlier boot")
-                            .number(0)
-                            .number(System.currentTimeMillis())
-                            .number(0)
-                            .toBytes());
             nodes.clockErrors.put(id, Duration.ofHours(1));
-            nodes.start(id);
+            startAfterAReboot(nodes, id);
         }
     }
 
+    private static void startAfterAReboot(WholeNodes nodes, String id) {
+        new CheckedFile(nodes.disk(id).resolve("clock"), 1)
+                .write(new Encoder()
+                        .text("an earlier boot")
+                        .number(0)
+                        .number(System.currentTimeMillis())
+                        .number(0)
+                        .toBytes());
+        nodes.start(id);
+    }
+
     private static boolean isASaleOnTime(WholeNodes nodes) {
+        return timeOfASecondSale(nodes).isBefore(Instant.now().plusSeconds(60));
+    }
+
+    private static Instant timeOfASecondSale(WholeNodes nodes) {
         nodes.sellThrough("n3", "seat:A2");
         await(() -> nodes.status("n3").head().value() == 2);
-        Instant stamped =
-                Instant.ofEpochMilli(nodes.node("n3").state().applied().head().timestampMillis());
-        return stamped.isBefore(Instant.now().plusSeconds(60));
+        return Instant.ofEpochMilli(nodes.node("n3").state().applied().head().timestampMillis());
     }
 }

@@ -103,7 +103,7 @@ class RestartDuringClockStepTest {
 
     private boolean notesAStep(String id) {
         byte[] note = new CheckedFile(nodes.disk(id).resolve("clock"), 1).read().orElseThrow();
-        return ByteBuffer.wrap(note).getLong(note.length - Long.BYTES) > 0;
+        return ByteBuffer.wrap(note).getLong(note.length - 1 - Long.BYTES) > 0;
     }
 
     private void restartN1WhileN2IsPaused() throws IOException {

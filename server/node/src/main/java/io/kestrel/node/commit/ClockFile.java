@@ -22,7 +22,11 @@ final class ClockFile {
     /** The file is written again once it is off by this much, so never while the clock is sound. */
     private static final long TOLERANCE_MILLIS = SteadyClock.LARGE_STEP_MILLIS / 6;
 
-    private record Note(MachineBoot boot, SteadyClock.Reading reading) {
+    /**
+     * @param reading what it holds back is negative after a step back
+     * @param agreed whether most voters' clocks last showed this one's time
+     */
+    private record Note(MachineBoot boot, SteadyClock.Reading reading, boolean agreed) {
         /** What the steady clock would say at a later moment of the same boot. */
         long millisAt(MachineBoot now) {
             return reading.millis() + now.uptimeMillis() - boot.uptimeMillis();
@@ -34,6 +38,7 @@ final class ClockFile {
                     .number(boot.uptimeMillis())
                     .number(reading.millis())
                     .number(reading.heldBackMillis())
+                    .flag(agreed)
                     .toBytes();
         }
 
@@ -41,7 +46,9 @@ final class ClockFile {
             try {
                 var in = new Decoder(bytes);
                 var note = new Note(
-                        new MachineBoot(in.text(), in.number()), new SteadyClock.Reading(in.number(), in.number()));
+                        new MachineBoot(in.text(), in.number()),
+                        new SteadyClock.Reading(in.number(), in.number()),
+                        in.hasMore() && in.flag());
                 return in.hasMore() ? null : note;
             } catch (MalformedException _) {
                 return null;
@@ -53,6 +60,7 @@ final class ClockFile {
     private final SteadyClock clock;
     private final Supplier<MachineBoot> machine;
     private @Nullable Note saved;
+    private volatile boolean agreed;
 
     ClockFile(Path dataFolder, SteadyClock clock, Supplier<MachineBoot> machine) {
         this.file = new CheckedFile(dataFolder.resolve("clock"), FILE_VERSION);
@@ -77,7 +85,8 @@ final class ClockFile {
         if (!(saved instanceof Note note)) return false;
         MachineBoot now = machine.get();
         if (now.continues(note.boot)) {
-            clock.holdBackTo(note.millisAt(now));
+            agreed = note.agreed;
+            clock.resumeAt(note.millisAt(now) - Math.min(0, note.reading.heldBackMillis()));
             return false;
         }
         // Unless that would take time back, the clock may be as wrong as it was.
@@ -88,7 +97,11 @@ final class ClockFile {
 
     /** Blocks. It writes if there is news, or the file has been damaged. False if a full disk puts that off until the next call. */
     synchronized boolean save() {
-        var now = new Note(machine.get(), clock.read());
+        SteadyClock.Reading read = clock.read();
+        var now = new Note(
+                machine.get(),
+                new SteadyClock.Reading(read.millis(), read.heldBackMillis() - clock.setBackMillis()),
+                agreed);
         try {
             if (saved instanceof Note last && stillHolds(last, now)) {
                 file.mend().ifPresent(LOG::warn);
@@ -104,7 +117,17 @@ final class ClockFile {
         }
     }
 
+    /** Whether most voters' clocks last showed this one's time. That is remembered until the machine reboots. */
+    void setAgreed(boolean does) {
+        agreed = does;
+    }
+
+    boolean hasAgreed() {
+        return agreed;
+    }
+
     private static boolean stillHolds(Note last, Note now) {
+        if (now.agreed != last.agreed) return false;
         if (Math.abs(now.reading.heldBackMillis() - last.reading.heldBackMillis()) > TOLERANCE_MILLIS) return false;
         // Only against a recent note can the next boot tell that the clock has been corrected.
         if (now.reading.heldBackMillis() > 0 && now.reading.millis() - last.reading.millis() > TOLERANCE_MILLIS)

@@ -40,6 +40,13 @@ final class ClockReadings {
         readings.keySet().retainAll(voters);
     }
 
+    /** How many of the other clocks show that time too. */
+    long countNear(long millis, long nowNanos) {
+        return readings.values().stream()
+                .filter(reading -> Math.abs(reading.millisAt(nowNanos) - millis) <= TOLERATED_MILLIS)
+                .count();
+    }
+
     int count() {
         return readings.size();
     }

@@ -43,6 +43,9 @@ public final class ClusterClock implements AutoCloseable {
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
     private static final Duration BETWEEN_FIRST_ROUNDS = Duration.ofMillis(50);
 
+    /** So long a voter that has rebooted waits to hear from one that may have measured the outage. */
+    private static final int ROUNDS_FOR_A_WITNESS = 20;
+
     private static final byte[] READ = {};
     private static final byte[] ACCEPT_AND_READ = {1};
 
@@ -59,12 +62,14 @@ public final class ClusterClock implements AutoCloseable {
 
     private final Consumer<Throwable> onFatal;
 
-    /** From a reboot until it has asked a majority. Its clock may have stepped unseen, so it yields to any voter's that has run on. */
+    /** From a reboot until it has heard the others. Its clock may have stepped unseen, so it yields to any voter's that has run on. */
     private volatile boolean isUnmeasured;
 
+    private volatile boolean wasOutvoted;
+    private int roundsSinceConfirmed;
     private volatile boolean compared;
     private boolean hasLoggedStep;
-    private volatile boolean wasConfirmed;
+    private boolean wasConfirmed;
     private final Set<String> othersHoldingBack = ConcurrentHashMap.newKeySet();
 
     /** The voters that may yet tell of a step from before this process began. Any one of them may be the only one that saw it. */
@@ -77,7 +82,7 @@ public final class ClusterClock implements AutoCloseable {
             Consensus consensus,
             PeerNetwork network,
             Consumer<Throwable> onFatal) {
-        this.own = new SteadyClock(own, System::nanoTime);
+        this.own = new SteadyClock(own, System::nanoTime, this::isBorneOut);
         file = new ClockFile(dataFolder, this.own, MachineBoot::now);
         this.applied = applied;
         this.consensus = consensus;
@@ -115,8 +120,19 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Whether this clock has run on since the other voters' last agreed with it. */
     private boolean isReliable() {
+        return file.hasAgreed()
+                && !isUnmeasured
+                && !isOutvoted()
+                && own.setBackMillis() < SteadyClock.LARGE_STEP_MILLIS;
+    }
+
+    private boolean isBorneOut() {
+        return file.hasAgreed() || (consensus.confirmed() && !wasOutvoted);
+    }
+
+    private boolean isOutvoted() {
         long ownMillis = own.read().millis();
-        return wasConfirmed && !isUnmeasured && corrected(ownMillis) == ownMillis;
+        return corrected(ownMillis) != ownMillis;
     }
 
     private long save() {
@@ -201,6 +217,16 @@ public final class ClusterClock implements AutoCloseable {
                 .formatted(heldBackMillis / 1000);
     }
 
+    private void reviewStanding(int others) {
+        if (isUnmeasured && (unheard.isEmpty() || ++roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS)) isUnmeasured = false;
+        if (2 * readings.countNear(own.read().millis(), System.nanoTime()) >= others) {
+            file.setAgreed(true);
+        } else if (isOutvoted()) {
+            wasOutvoted = true;
+            file.setAgreed(false);
+        }
+    }
+
     private void reviewStep() {
         own.compareWith(this::corrected, applied.head().timestampMillis());
         long heldBackMillis = heldBackMillis();
@@ -224,7 +250,7 @@ public final class ClusterClock implements AutoCloseable {
         CompletableFuture.allOf(
                         others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
-        if (lastChance) isUnmeasured = false;
+        if (lastChance) reviewStanding(others.size());
         if (lastChance || others.isEmpty()) compared = true;
         if (compared) reviewStep();
         return (compared ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();

@@ -2,6 +2,7 @@ package io.kestrel.node.commit;
 
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
@@ -20,11 +21,21 @@ final class SteadyClock {
 
     private final InstantSource wall;
     private final LongSupplier nanos;
+    private final BooleanSupplier isBorneOut;
 
     /** The wall clock less the monotonic one. A step back does not lower it at once, so that undoing that is no step forward. */
     private long acceptedOffsetMillis;
 
+    /** Whether its time is from an earlier process or another voter. */
+    private boolean isInherited;
+
     SteadyClock(InstantSource wall, LongSupplier nanos) {
+        this(wall, nanos, () -> true);
+    }
+
+    /** @param isBorneOut until the voters have shared its time, a step is as likely a correction, and is taken as it comes */
+    SteadyClock(InstantSource wall, LongSupplier nanos, BooleanSupplier isBorneOut) {
+        this.isBorneOut = isBorneOut;
         this.wall = wall;
         this.nanos = nanos;
         accept();
@@ -34,7 +45,8 @@ final class SteadyClock {
         // In this order, a pause between the two looks like a step back, which changes nothing.
         long wallMillis = wall.millis();
         long stepMillis = wallMillis - monotonicMillis() - acceptedOffsetMillis;
-        if (stepMillis > LARGE_STEP_MILLIS) return new Reading(wallMillis - stepMillis, stepMillis);
+        if (stepMillis > LARGE_STEP_MILLIS && (isInherited || isBorneOut.getAsBoolean()))
+            return new Reading(wallMillis - stepMillis, stepMillis);
         acceptedOffsetMillis += Math.max(0, stepMillis);
         return new Reading(wallMillis, 0);
     }
@@ -46,11 +58,22 @@ final class SteadyClock {
 
     /** For a process that has started after the step, and learns of it from its predecessor or another voter. */
     synchronized void holdBackTo(long millis) {
-        if (read().millis() - millis > LARGE_STEP_MILLIS) acceptedOffsetMillis = millis - monotonicMillis();
+        if (read().millis() - millis > LARGE_STEP_MILLIS) resumeAt(millis);
+    }
+
+    /** Steps are measured from this time on, whether the wall clock is before it or after. */
+    synchronized void resumeAt(long millis) {
+        acceptedOffsetMillis = millis - monotonicMillis();
+        isInherited = true;
+    }
+
+    /** How far the wall clock has stepped back from the accepted time. */
+    synchronized long setBackMillis() {
+        return Math.max(0, acceptedOffsetMillis + monotonicMillis() - wall.millis());
     }
 
     /**
-     * Accepts the wall clock if the voters' time agrees with it, or if the log shows that the step was a correction.
+     * Accepts the wall clock if the voters' time agrees with it. A step up to the log's time is a correction, and any more of it is held back.
      *
      * @param votersTime the median of the voters' steady clocks, given this one's
      */
@@ -60,8 +83,10 @@ final class SteadyClock {
         long wallMillis = now.millis() + now.heldBackMillis();
         long leastPlausible = loggedMillis - LARGE_STEP_MILLIS;
         boolean agrees = Math.abs(wallMillis - votersTime.applyAsLong(now.millis())) <= AGREEING_MILLIS;
-        if (wallMillis >= leastPlausible && (agrees || now.millis() < leastPlausible))
-            acceptedOffsetMillis = wallMillis - monotonicBefore;
+        if (wallMillis < leastPlausible) return;
+        if (agrees) acceptedOffsetMillis = wallMillis - monotonicBefore;
+        else if (now.millis() < leastPlausible)
+            acceptedOffsetMillis = Math.min(wallMillis, loggedMillis) - monotonicBefore;
     }
 
     private long monotonicMillis() {

@@ -75,6 +75,19 @@ class ClockFileTest {
     }
 
     @Test
+    void theTimeFromBeforeAStepBackOutlastsRestarts() {
+        error = -HOUR;
+        file.save();
+        restart();
+        restart();
+
+        error = 0;
+        assertHoldsBack(0);
+        error = HOUR;
+        assertHoldsBack(HOUR);
+    }
+
+    @Test
     void oneThatWasConfirmedStaysSo() {
         error = HOUR;
         file.save();

@@ -52,4 +52,11 @@ class SteadyClockTest {
         clock.compareWith(own -> own, START + 2 * HOUR);
         assertThat(clock.read().heldBackMillis()).isZero();
     }
+
+    @Test
+    void butTheLogShowsNoMoreOfAStepToBeRightThanReachesItsOwnTime() {
+        error = 3 * HOUR;
+        clock.compareWith(own -> own, START + HOUR);
+        assertThat(clock.read()).isEqualTo(new SteadyClock.Reading(START + HOUR, 2 * HOUR));
+    }
 }
