@@ -16,6 +16,9 @@ The two can be told apart. An original still has its own seal, or was made befor
 is never older than the folder that it was taken from. A seal of a later history speaks for any path that fails both
 tests. Such a seal is only read, since its process may still run.
 
+An independent check of the store found that the first version stopped the original of a volume's clone. The clone keeps
+the times of creation, and its start spends the original's seal. That seal is therefore also kept as `*.original`.
+
 ## Test
 
 `SealerTest.aSnapshotFromBeforeAVouchIsProvedOldAtAnotherPath` and `butAVouchOnACopySaysNothingOfTheOriginal`.

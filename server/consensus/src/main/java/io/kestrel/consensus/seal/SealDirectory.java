@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public record SealDirectory(Path path) {
     static final String SUFFIX = ".seal";
     static final String SPENT_SUFFIX = ".spent";
+    static final String ORIGINAL_SUFFIX = ".original";
+    private static final List<String> SEAL_SUFFIXES = List.of(SUFFIX, SPENT_SUFFIX, ORIGINAL_SUFFIX);
     private static final String CONSENT_SUFFIX = ".consent";
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
     /** A folder is missing while an old copy takes its place, which is just when its seal is needed. */
@@ -60,8 +62,8 @@ public record SealDirectory(Path path) {
     }
 
     public void removeSealsOf(Path dataFolder) {
-        sealsOf(dataFolder).forEach(SealDirectory::remove);
-        find(SPENT_SUFFIX, seal -> seal.folder().equals(nameOf(dataFolder))).forEach(SealDirectory::remove);
+        for (String suffix : SEAL_SUFFIXES)
+            find(suffix, seal -> seal.folder().equals(nameOf(dataFolder))).forEach(SealDirectory::remove);
         consentsOf(dataFolder).forEach(SealDirectory::remove);
     }
 
@@ -106,7 +108,7 @@ public record SealDirectory(Path path) {
                     && !found.permissions().contains(PosixFilePermission.OTHERS_WRITE);
             if (!ours) return "another user can write to it";
             Stream.concat(
-                            Stream.of(SUFFIX, SPENT_SUFFIX)
+                            SEAL_SUFFIXES.stream()
                                     .flatMap(suffix ->
                                             find(suffix, seal -> Files.notExists(Path.of(seal.folder()))).stream()),
                             findConsents(folder -> Files.notExists(Path.of(folder))).stream())

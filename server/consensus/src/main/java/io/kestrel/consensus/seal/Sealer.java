@@ -105,6 +105,7 @@ public final class Sealer implements AutoCloseable {
         }
         file = own;
         Seal found = SealDirectory.read(own);
+        if (found != null) spent.noteOriginal(identity.history(), found);
         // A disk that is marked counts for nothing in any case, and the operator may have emptied it to be rid of that
         // proof.
         Seal proof = found != null || marked ? found : spent.of(identity.history());
@@ -130,8 +131,9 @@ public final class Sealer implements AutoCloseable {
         UUID own = identity.history();
         // What went on at another path may be a drill on a copy, or a restore, beside the folder that the node still
         // runs on.
-        boolean isSealedHere = SealDirectory.read(directory.fileOf(own, identity.node())) instanceof Seal current
-                && namesThisFolder(current);
+        boolean isSealedHere = (SealDirectory.read(directory.fileOf(own, identity.node())) instanceof Seal current
+                        && namesThisFolder(current))
+                || (spent.original(own) instanceof Seal first && namesThisFolder(first));
         Predicate<Seal> speaksFromElsewhere = other -> !isSealedHere && mayBeASnapshotBefore(other);
         var heededBefore = spent.lastAfter(own, speaksFromElsewhere);
         spent.spendAllBut(own, (history, other) -> !ancestors.contains(history) && mayBeASnapshotBefore(other));

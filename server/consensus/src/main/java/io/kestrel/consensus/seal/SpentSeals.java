@@ -31,6 +31,26 @@ record SpentSeals(SealDirectory directory, String node, String folder) {
         SealDirectory.remove(directory.fileOf(history, node));
     }
 
+    /** A process at another path is about to spend that seal. The first folder to which this happens is the original of a copy. */
+    void noteOriginal(UUID history, Seal seal) {
+        Path file = originalOf(history);
+        if (seal.folder().equals(folder) || Files.exists(file)) return;
+        try {
+            Files.write(file, seal.toBytes());
+        } catch (IOException _) {
+            // The original may then be taken for a snapshot, which loses nothing.
+        }
+    }
+
+    @Nullable
+    Seal original(UUID history) {
+        return SealDirectory.read(originalOf(history));
+    }
+
+    private Path originalOf(UUID history) {
+        return directory.path().resolve(node + "-" + history + SealDirectory.ORIGINAL_SUFFIX);
+    }
+
     /** That takes no room. */
     private void rename(UUID history, IOException whyNotCopied) {
         try {

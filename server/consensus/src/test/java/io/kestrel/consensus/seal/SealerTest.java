@@ -448,6 +448,29 @@ class SealerTest {
         assertClearedByItsAge();
     }
 
+    /** A clone of a volume is as old as its original. */
+    @Test
+    void norDoesOneOnACloneThatHasSpentItsSeal(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        SealDirectory.usual().removeSealsOf(folder);
+        Path original = elsewhere.resolve("original");
+        makeAfter(folder, original);
+        try (var first = new Sealer(SealDirectory.usual(), original)) {
+            first.start(identity, Vote.NONE, log, recalled::add);
+            first.onConfirmed();
+        }
+        restart(Vote.NONE);
+        sellAfterAVouchIn(folder);
+
+        try (var again = new Sealer(SealDirectory.usual(), original)) {
+            again.start(identity, Vote.NONE, log, recalled::add);
+
+            assertThat(again.forgotten()).isNull();
+        } finally {
+            SealDirectory.usual().removeSealsOf(original);
+        }
+    }
+
     /** Where the file system keeps no time of creation, the seal must be heeded. */
     private void assertClearedByItsAge() throws IOException {
         assertThat(sealer.forgotten() != null)
