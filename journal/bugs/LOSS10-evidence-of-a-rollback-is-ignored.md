@@ -45,3 +45,13 @@ One more sync when a voter falls idle. Turning on an archive in a folder across 
 - If a majority went back unnoticed and took appends, both forks have one history id. No node knew of the fork when it
   was made, so none could draw another.
 - A silent voter cannot be told from a dead one, so a repeated `--accept-loss` goes on without it.
+
+The first two are expected failures of `RightDiskTest`, and both need a silent rollback of a majority.
+
+For the id, compare a power cut with a rollback of every disk to that same moment, after a reboot and with no archive.
+Every voter has the same bytes in both, so it can draw a new id in the second only by drawing one at every power cut.
+That would prevent no loss, and it would stop each reader whose checkpoint lies among the last commits. It was not built.
+
+For the alarm, the returning disk holds the same bytes whether the power failed just before the answer or just after it.
+Only a third sync, of the commit's mark before each answer, would make them differ. That buys an alarm for events of
+which a copy is kept anyway, at half as much again for every commit. It was not built.

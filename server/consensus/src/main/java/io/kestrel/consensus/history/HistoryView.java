@@ -135,17 +135,21 @@ record HistoryView(
         return peer.history().equals(history) || peer.descendsFrom(history);
     }
 
-    /** Whether a plain vouch has left out some of this log, which it would if the end never committed. */
+    /** Whether a vouch has left out some of this log, which it would if the end never committed. */
     boolean isBarredByAVouch() {
         return answers.stream()
-                .anyMatch(peer -> peer.forkFrom(own.history()) instanceof Fork fork
-                        && fork.cause() == Cause.VOUCH
-                        && isBarredFrom(Objects.requireNonNull(peer.lineage())));
+                .anyMatch(peer -> mayCutFor(peer) && isBarredFrom(Objects.requireNonNull(peer.lineage())));
+    }
+
+    private boolean mayCutFor(HistoryStatus peer) {
+        return peer.forkFrom(own.history()) instanceof Fork fork
+                && (fork.cause() == Cause.VOUCH || (fork.head() != null && peer.hasCommitted()));
     }
 
     /**
-     * As this voter would see things with only that part of its log, and of the histories that plain vouches began. Once one of those
-     * commits, holding out saves nothing that a copy would not, so only a commit that the voter knows of keeps it out.
+     * As this voter would see things with only that part of its log, and of the histories for which it may cut. Once one of those
+     * commits, holding out saves nothing that a copy would not, so only a commit that the voter knows of keeps it out. After a loss
+     * any of its batches may have been acknowledged, so it gives none up unless it was told to accept that loss too.
      */
     HistoryView keepingOnly(Seen seen) {
         var shorter = new HistoryStatus(
@@ -157,13 +161,17 @@ record HistoryView(
                 false,
                 own.hasLeader(),
                 own.canLead());
-        Predicate<HistoryStatus> counts =
-                peer -> !(peer.forkFrom(own.history()) instanceof Fork fork) || fork.cause() == Cause.VOUCH;
+        Predicate<HistoryStatus> counts = peer -> !peer.descendsFrom(own.history()) || mayCutFor(peer);
         List<HistoryStatus> counted = answers.stream().filter(counts).toList();
         boolean hasGoneOn = counted.stream()
                 .anyMatch(peer ->
                         peer.descendsFrom(own.history()) && (peer.hasCommitted() || (hasWord && peer.hasHadALeader())));
-        return new HistoryView(shorter, hasGoneOn ? seen.committed() : seen.head(), voters, counted, List.of())
+        boolean keepsEveryBatch = !own.acceptsLoss()
+                && counted.stream()
+                        .anyMatch(peer ->
+                                peer.forkFrom(own.history()) instanceof Fork fork && fork.cause() != Cause.VOUCH);
+        ChainHead known = hasGoneOn ? seen.committed() : seen.head();
+        return new HistoryView(shorter, keepsEveryBatch ? head : known, voters, counted, List.of())
                 .havingEntered(entered);
     }
 

@@ -96,9 +96,11 @@ class HistoryViewTest {
         assertThat(begun.keepingOnly(withNoSeal).change(null))
                 .as("that history has yet to commit")
                 .isEmpty();
-        assertThat(view(own, inNew(1, CONFIRMED)).isBarredByAVouch())
-                .as("after an accepted loss it always stops")
-                .isFalse();
+        assertThat(new HistoryView(own, beyond, THREE, List.of(inNew(1, CONFIRMED)), List.of())
+                        .keepingOnly(new Seen(new LogPoint(10, 2), HEAD, HEAD))
+                        .givenUpBy())
+                .as("after an accepted loss it stops for any event")
+                .isPresent();
     }
 
     @Test
