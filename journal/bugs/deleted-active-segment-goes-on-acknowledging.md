@@ -15,6 +15,9 @@ After each sync, and before the append returns, the writer looks whether the nam
 open file back under that name. Stopping the node was weighed, and would have thrown away the last way to read those
 entries.
 
+An independent check of the store found that a copy which is renamed over the file passed that look. The writer compares
+the file's key, which is its device and inode.
+
 ## Test
 
 `SegmentLogTest.anActiveSegmentThatIsDeletedIsPutBackBeforeTheNextAppendReturns`.

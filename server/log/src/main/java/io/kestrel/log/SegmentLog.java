@@ -197,6 +197,12 @@ public final class SegmentLog implements AutoCloseable {
         writer.truncateAfter(index, false);
     }
 
+    /** The same, for entries that count as lost. The caller has a copy. */
+    public void giveUpAfter(long index) {
+        new DataLossMarker(catalog.directory).write(lastIndex());
+        truncateAfter(index);
+    }
+
     /** Drops entries that may have been acknowledged: their bytes are kept aside, and they count as a loss. If that entry is from before the {@link #start}, the log begins again at its origin. */
     public void setAsideAfter(long index) {
         if (index >= lastIndex()) return;

@@ -28,6 +28,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentLogTest {
     private static final LogOptions OPTIONS = LogOptions.tiny().startingAfter(30_000_000_000L);
@@ -55,13 +57,18 @@ class SegmentLogTest {
         }
     }
 
-    @Test
-    void anActiveSegmentThatIsDeletedIsPutBackBeforeTheNextAppendReturns() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anActiveSegmentThatIsDeletedIsPutBackBeforeTheNextAppendReturns(boolean aCopyTakesItsPlace)
+            throws IOException {
         var options = OPTIONS.withSegmentBytes(1 << 20);
         try (var log = SegmentLog.open(directory, options)) {
             log.append(expected.grow(3));
             try (var segments = Files.newDirectoryStream(directory, "*.log")) {
-                for (Path segment : segments) Files.delete(segment);
+                Path segment = segments.iterator().next();
+                byte[] copy = Files.readAllBytes(segment);
+                Files.delete(segment);
+                if (aCopyTakesItsPlace) Files.write(segment, copy);
             }
             log.append(expected.grow(2));
             log.append(expected.grow(1));

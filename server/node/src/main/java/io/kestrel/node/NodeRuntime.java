@@ -336,9 +336,10 @@ final class NodeRuntime implements AutoCloseable {
     }
 
     private static void setAside(NodeConfig config, SegmentLog log, CutSuffixes cuts, Restart.SetAside suffix) {
-        cuts.keepAfter(Math.max(suffix.afterIndex(), log.start().index()), suffix.committedIndex());
         // Or it would prove the disk old, and bind the node to the very entries that are given up.
-        config.consensus().seals().removeSealsOf(config.folder());
+        Runnable removeSeals = () -> config.consensus().seals().removeSealsOf(config.folder());
+        cuts.moveAfter(Math.max(suffix.afterIndex(), log.start().index()), suffix.committedIndex(), removeSeals);
+        removeSeals.run();
         boolean lostBefore = log.recovery().mayHaveLostAcknowledgedData();
         log.setAsideAfter(suffix.afterIndex());
         if (!suffix.mayLoseCommits() && !lostBefore) log.forgetLoss();

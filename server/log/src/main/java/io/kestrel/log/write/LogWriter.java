@@ -193,7 +193,7 @@ public final class LogWriter implements Closeable {
         long offset = tail.endOffset();
         onceThereIsRoom(() -> tail.write(records));
         tail.sync();
-        if (Files.notExists(tailPath())) putTailBack();
+        if (!tail.isAt(tailPath())) putTailBack();
         for (LogRecord record : records) {
             catalog.tail().put(record.header(), offset, record.batch());
             offset += record.header().recordBytes();
@@ -208,7 +208,7 @@ public final class LogWriter implements Closeable {
         catalog.advanceTo(last);
     }
 
-    /** Another program has deleted it. What was synced to it would go with this process, and may be the only copy. */
+    /** Another program has deleted or replaced it. What was synced to it would go with this process, and may be the only copy. */
     private void putTailBack() throws IOException {
         Path draft = tailPath().resolveSibling("active.new");
         onceThereIsRoom(() -> tail.copyTo(draft));
@@ -217,7 +217,7 @@ public final class LogWriter implements Closeable {
         Disk.rename(draft, tailPath());
         Disk.syncDirectory(catalog.directory);
         catalog.files.forget(catalog.tail().segment());
-        LOG.warn("{} was deleted while it was being written, and has been put back.", tailPath());
+        LOG.warn("{} was deleted or replaced while it was being written, and has been put back.", tailPath());
     }
 
     private boolean imitatesAHeader(List<LogRecord> records) {

@@ -73,8 +73,8 @@ final class MemoryProvider extends StandInDisk {
     }
 
     @Override
-    public void checkAccess(Path path, AccessMode... modes) throws IOException {
-        if (!exists(path)) throw new NoSuchFileException(path.toString());
+    public void checkAccess(Path path, AccessMode... modes) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -48,20 +48,58 @@ public final class CutSuffixes implements AutoCloseable {
      * @param committedIndex this node knows its log to have been committed so far
      */
     public void keepAfter(long index, long committedIndex) {
-        for (boolean first = true; ; first = false) {
-            try {
-                if (new CutCopier(log, folder).copyAfter(index, committedIndex) instanceof CutName name)
-                    LOG.warn(
-                            "This node's log is cut after entry {}. It held {}, and {} has a copy.",
-                            index,
-                            name.contents(),
-                            name.in(folder));
-                return;
-            } catch (IOException e) {
-                if (closed || !Disk.isFull(e)) throw new UncheckedIOException("cannot write in " + folder, e);
-                if (first) LOG.warn("The disk is full. The log is cut once there is room for a copy in {}.", folder);
-                LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
-            }
+        for (boolean first = true; !copyAfter(index, committedIndex); first = false) awaitRoom(first);
+    }
+
+    /**
+     * The same, for a log that nothing else is using. If the disk has no room for the whole copy, the log's end is copied and dropped
+     * piece by piece until the rest fits.
+     *
+     * @param beforeDropping runs before the log loses a piece
+     */
+    public void moveAfter(long index, long committedIndex, Runnable beforeDropping) {
+        for (boolean first = true; !copyAfter(index, committedIndex); ) {
+            if (moveAPieceAfter(index, committedIndex, beforeDropping)) continue;
+            awaitRoom(first);
+            first = false;
+        }
+    }
+
+    private boolean moveAPieceAfter(long index, long committedIndex, Runnable beforeDropping) {
+        for (long entries = (log.lastIndex() - index) / 2; entries > 0 && isIntact(); entries /= 2) {
+            long after = log.lastIndex() - entries;
+            if (!copyAfter(after, committedIndex) || !isIntact()) continue;
+            beforeDropping.run();
+            log.giveUpAfter(after);
+            return true;
+        }
+        return false;
+    }
+
+    /** A copy leaves out what is damaged, whose bytes must be kept. */
+    private boolean isIntact() {
+        return log.repair().brokenAtIndex() == 0
+                && log.repair().damagedSegments().isEmpty();
+    }
+
+    private void awaitRoom(boolean first) {
+        if (first) LOG.warn("The disk is full. The log is cut once there is room for a copy in {}.", folder);
+        LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    }
+
+    /** False if the disk has no room for it. */
+    private boolean copyAfter(long index, long committedIndex) {
+        try {
+            if (new CutCopier(log, folder).copyAfter(index, committedIndex) instanceof CutName name)
+                LOG.warn(
+                        "This node's log is cut after entry {}. It held {}, and {} has a copy.",
+                        index,
+                        name.contents(),
+                        name.in(folder));
+            return true;
+        } catch (IOException e) {
+            if (closed || !Disk.isFull(e)) throw new UncheckedIOException("cannot write in " + folder, e);
+            return false;
         }
     }
 

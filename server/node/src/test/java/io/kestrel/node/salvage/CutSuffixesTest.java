@@ -128,6 +128,27 @@ class CutSuffixesTest {
     }
 
     @Test
+    void aForkThatFindsNoRoomAsAWholeIsMovedInPieces() throws IOException {
+        sell("A4", "A5", "A6");
+        Files.createDirectory(folder);
+        writesThatFindNoRoom.set(1);
+        List<Long> endsBeforeDrops = new ArrayList<>();
+
+        cuts.moveAfter(KEPT_INDEX, log.lastIndex(), () -> endsBeforeDrops.add(log.lastIndex()));
+
+        assertThat(endsBeforeDrops).containsExactly(8L);
+        assertThat(log.lastIndex()).isEqualTo(5);
+        assertThat(logFolder.resolve("lost")).exists();
+        List<Long> copied = new ArrayList<>();
+        for (CutName piece : CutName.allIn(folder)) {
+            assertThat(piece.state()).isEqualTo(State.UNCHECKED);
+            assertThat(CutFile.read(piece.in(folder), batch -> copied.add(batch.lastPosition())))
+                    .isEmpty();
+        }
+        assertThat(copied).containsExactlyInAnyOrder(2L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
     void aCopyThatCannotBeSyncedStopsTheCut() throws IOException {
         Files.createDirectory(folder);
         syncsFail = true;
