@@ -19,4 +19,5 @@ Not taken:
 
 **Test.** `PromotedRulesTest`.
 
-**Cost.** With `--rules`, `init` needs each founder's index to be current.
+**Cost.** With `--rules`, `init` needs one founder's index to be current. At first it needed each one's. An independent check
+showed that one bad bit then blocked the founding for good: that index waited for a repair, and the repair for the founding.

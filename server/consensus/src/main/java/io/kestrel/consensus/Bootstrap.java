@@ -27,6 +27,8 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Rule;
+import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +36,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +71,8 @@ final class Bootstrap {
         CATCH_UP,
         GIVE_TAIL,
         /** Since protocol 5. A cluster is founded by one release. */
-        GIVE_LINEAGE
+        GIVE_LINEAGE,
+        GIVE_RULES
     }
 
     private final VoterContext context;
@@ -140,6 +144,9 @@ final class Bootstrap {
                                     .map(Lineage::toBytes)
                                     .orElse(new byte[0]),
                             context.pool());
+                case GIVE_RULES ->
+                    CompletableFuture.supplyAsync(
+                            () -> OpeningRules.toBytes(indexedRulesAt(in.fingerprint())), context.pool());
                 case LEAD, PLEDGE, CATCH_UP -> AdminReply.of(() -> onRequest(new Decoder(request)), context.pool());
             };
         });
@@ -324,7 +331,8 @@ final class Bootstrap {
         switch (step) {
             case LEAD -> lead();
             case CATCH_UP -> catchUp();
-            case GIVE_TAIL, GIVE_LINEAGE -> throw new IllegalStateException("that step has an answer of its own");
+            case GIVE_TAIL, GIVE_LINEAGE, GIVE_RULES ->
+                throw new IllegalStateException("that step has an answer of its own");
             case PLEDGE -> pledge(in.uuid(), in.text(), in.number(), in.hasMore() ? in.text() : "");
         }
     }
@@ -486,8 +494,36 @@ final class Bootstrap {
     private List<Batch> openingBatches() {
         if (!promoted) return List.of();
         Fingerprint last = log.fingerprintAt(log.lastIndex());
-        return openingRules.batchesAfter(
-                last, () -> Objects.requireNonNull(listener).rulesAt(last.chain()));
+        return openingRules.batchesAfter(last, () -> rulesAt(last));
+    }
+
+    /** This node's index may be waiting for a damaged entry, which is repaired only after the founding. */
+    private List<Rule> rulesAt(Fingerprint last) {
+        try {
+            return indexedRulesAt(last);
+        } catch (UnavailableException ownIsBehind) {
+            byte[] request =
+                    new Encoder().choice(Step.GIVE_RULES).fingerprint(last).toBytes();
+            var answers = voters().entrySet().stream()
+                    .filter(voter -> !voter.getKey().equals(context.id()))
+                    .map(voter -> context.network()
+                            .call(voter.getValue(), Lane.BULK, ConsensusServices.BOOTSTRAP, request, STEP_LIMIT)
+                            .thenApply(Optional::of)
+                            .exceptionally(_ -> Optional.empty()))
+                    .toList();
+            return answers.stream()
+                    .flatMap(answer -> answer.join().stream())
+                    .findFirst()
+                    .map(answer -> OpeningRules.rulesIn(new Decoder(answer)))
+                    .orElseThrow(() -> ownIsBehind);
+        }
+    }
+
+    private List<Rule> indexedRulesAt(Fingerprint last) {
+        List<Rule> rules = Objects.requireNonNull(listener).rulesAt(last.chain());
+        // Asked last, since the index is never ahead of the log.
+        if (!log.head().equals(last.chain())) throw Raft.unavailable("the founders' logs end apart. Run init again.");
+        return rules;
     }
 
     private String startingPoint(List<Batch> opening) {

@@ -33,7 +33,7 @@ record Applier(
         Consumer<Restart> restart)
         implements CommitListener {
     /** Within the time that a step of the founding has. */
-    private static final Duration INDEX_WAIT = Duration.ofSeconds(5);
+    private static final Duration INDEX_WAIT = Duration.ofSeconds(2);
 
     @Override
     public void onApply(long index, long term, byte @Nullable [] batch) {
@@ -100,7 +100,8 @@ record Applier(
                     .rules()
                     .all();
         } catch (CompletionException _) {
-            throw Raft.unavailable("a voter is still indexing its log, and needs that for --rules. Run init again.");
+            throw Raft.unavailable(
+                    "--rules needs a voter that has indexed its whole log. Watch 'kestrel status', and run init again.");
         }
     }
 

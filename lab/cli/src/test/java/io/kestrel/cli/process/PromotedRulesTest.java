@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -59,6 +60,32 @@ class PromotedRulesTest extends PromotionFixture {
         next.awaitReady();
         assertThat(kestrel("rule", "list", "--json").succeeded().out()).isEqualTo(rules);
         assertThat(logOfEveryNode()).hasSize(2);
+    }
+
+    @Test
+    void aFounderWhoseIndexWaitsForARepairLearnsTheRulesFromAnother() throws IOException {
+        start(options(1).replicas(1));
+        setRule("closed", "fan:", 0);
+        fill(1_000);
+        stopCurrent(cluster.node("r2"));
+        kestrel("rule", "remove", "closed").succeeded();
+        setRule("one-a-seat", "seat:", 1);
+        String rules = kestrel("rule", "list", "--json").succeeded().out();
+        String file = Files.writeString(dir.resolve("rules.jsonl"), rules).toString();
+        cluster.killAll();
+        LocalCluster next = newRegion(3);
+        LocalNode damaged = next.node("n1");
+        for (LocalNode voter : next.nodes()) Folders.copy(cluster.node("r2").dataDir(), voter.dataDir());
+        spoil(segmentsOf(damaged.dataDir()).getFirst(), 100_000);
+        Folders.delete(damaged.dataDir().resolve("index"));
+
+        for (LocalNode voter : next.nodes())
+            promote(voter.dataDir(), STOPPED, "--rules", file)
+                    .endedWith(voter.equals(damaged) ? ExitCode.FAILED : ExitCode.OK);
+        found(next);
+
+        assertThat(kestrel("rule", "list", "--json").succeeded().out()).isEqualTo(rules);
+        assertThat(logOfEveryNode()).hasSize(1_000);
     }
 
     private void setRule(String name, String prefix, int atMost) {

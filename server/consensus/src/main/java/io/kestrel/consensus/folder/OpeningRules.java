@@ -39,19 +39,30 @@ public final class OpeningRules {
 
     /** @param rules with none, the log's own stay in force */
     public void want(List<Rule> rules) {
-        List<ControlRecord> records = RuleBatches.changes(List.of(), rules);
-        write(WANTED, new Encoder(), RuleBatches.seal(ChainHead.EMPTY, RestoreMark.TERM, records));
+        file(WANTED).write(toBytes(rules));
+    }
+
+    public static byte[] toBytes(List<Rule> rules) {
+        return encode(
+                new Encoder(),
+                RuleBatches.seal(ChainHead.EMPTY, RestoreMark.TERM, RuleBatches.changes(List.of(), rules)));
+    }
+
+    public static List<Rule> rulesIn(Decoder in) {
+        List<Rule> rules = new ArrayList<>();
+        for (Batch batch : batchesIn(in)) {
+            batch.forEachControlRecord(record -> {
+                if (record instanceof ControlRecord.RuleAdded(Rule rule)) rules.add(rule);
+            });
+        }
+        return rules;
     }
 
     /** The batches that would put the wanted rules in force after that entry. */
     public List<Batch> batchesAfter(Fingerprint last, Supplier<List<Rule>> inForce) {
-        List<Rule> wanted = new ArrayList<>();
+        List<Rule> wanted;
         try {
-            for (Batch batch : read(WANTED).map(OpeningRules::batchesIn).orElse(List.of())) {
-                batch.forEachControlRecord(record -> {
-                    if (record instanceof ControlRecord.RuleAdded(Rule rule)) wanted.add(rule);
-                });
-            }
+            wanted = read(WANTED).map(OpeningRules::rulesIn).orElse(List.of());
         } catch (DamagedFileException | MalformedException _) {
             throw InvalidRequestException.malformed(
                     "cluster",
@@ -63,7 +74,7 @@ public final class OpeningRules {
     }
 
     public void pledge(UUID history, List<Batch> batches) {
-        write(PLEDGED, new Encoder().uuid(history), batches);
+        file(PLEDGED).write(encode(new Encoder().uuid(history), batches));
     }
 
     /** Those that were pledged to that history, and that the log does not have yet. */
@@ -82,13 +93,17 @@ public final class OpeningRules {
         return entries;
     }
 
-    private void write(String name, Encoder out, List<Batch> batches) {
+    private static byte[] encode(Encoder out, List<Batch> batches) {
         batches.forEach(batch -> out.bytes(batch.bytes()));
-        new CheckedFile(folder.resolve(name), FORMAT_VERSION).write(out.toBytes());
+        return out.toBytes();
+    }
+
+    private CheckedFile file(String name) {
+        return new CheckedFile(folder.resolve(name), FORMAT_VERSION);
     }
 
     private Optional<Decoder> read(String name) {
-        return new CheckedFile(folder.resolve(name), FORMAT_VERSION).read().map(Decoder::new);
+        return file(name).read().map(Decoder::new);
     }
 
     private static List<Batch> batchesIn(Decoder in) {
