@@ -67,7 +67,21 @@ class SalvageTest extends RealProcessTest {
         String shared = kestrel("read", "--export", "--until", hash).succeeded().out();
         assertThatImportReads(shared + salvage.out(), 3);
         assertThatImportReads(whole, 3);
-        kestrel("read", "--export", "--until", "f00").endedWith(ExitCode.FAILED);
+        Path failed = Files.writeString(
+                dir.resolve("failed"),
+                kestrel("read", "--export", "--until", "f00")
+                        .endedWith(ExitCode.FAILED)
+                        .out());
+        assertThat(CommandRun.of(
+                                "import",
+                                failed.toString(),
+                                "--expect",
+                                "0",
+                                "--data",
+                                dir.resolve("none").toString())
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("exportFailed");
 
         assertThat(alarmsOf(replica)).isEqualTo(1);
 

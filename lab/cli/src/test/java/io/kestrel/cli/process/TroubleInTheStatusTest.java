@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A restart hides no dead member, and no stuck one passes for ready. */
@@ -40,6 +41,20 @@ class TroubleInTheStatusTest extends RealProcessTest {
     }
 
     @Test
+    void aDeadReplicaIsStillMissedOnceEveryVoterHasBeenRestarted() {
+        start(options(3).replicas(1));
+        for (LocalNode voter : cluster.voters()) awaitInTheTree(voter, "replicasLately", 1);
+        cluster.node("r4").kill();
+        for (LocalNode voter : cluster.voters()) awaitInTheTree(voter, "replicas", 0);
+
+        for (LocalNode voter : cluster.voters()) {
+            voter.stop();
+            voter.start();
+            awaitInTheTree(voter, "replicasLately", 1);
+        }
+    }
+
+    @Test
     void aReplicaThatHasBecomeTooOldIsNotReadyAndNamesTheReleaseThatItNeeds() throws IOException {
         String older = Integer.toString(EntryFormat.NEWEST - 1);
         Path settings = Files.writeString(dir.resolve("voter.conf"), "max-entry-format = " + older);
@@ -65,5 +80,13 @@ class TroubleInTheStatusTest extends RealProcessTest {
         replica.await(
                 "it to say so",
                 status -> !status.ready() && String.valueOf(status.waitingFor()).contains(needed));
+    }
+
+    private static void awaitInTheTree(LocalNode voter, String figure, long count) {
+        voter.await(
+                figure + " to be " + count,
+                status -> status.details().get("tree") instanceof Map<?, ?> tree
+                        && tree.get(figure) instanceof Number number
+                        && number.longValue() == count);
     }
 }
