@@ -217,7 +217,8 @@ record ArchiveObjects(ObjectStore store, String root, Duration patience, boolean
             } catch (IOException failure) {
                 damaged = 0;
                 Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
-                if (++failed >= LEAST_TRIES && waited.compareTo(patience) >= 0) throw failure;
+                int leastTries = failure.getCause() instanceof DamagedBlockException ? MOST_DAMAGED_READS : LEAST_TRIES;
+                if (++failed >= leastTries && waited.compareTo(patience) >= 0) throw failure;
                 if (failed >= LEAST_TRIES && !warned && waited.compareTo(BRIEFLY) >= 0) {
                     if (mayBeMistyped && !(failure instanceof StoreUnavailableException)) throw failure;
                     LOG.warn(

@@ -24,10 +24,18 @@ class DamageOnTheWayTest {
 
     private final byte[] content = new byte[BYTES];
     private int answers;
+    private Duration patience = Duration.ofMinutes(1);
 
     @Test
     void aBurstOfDamagedAnswersIsWaitedOut() throws IOException {
         assertThat(readFlipping(answer -> answer < 12 ? answer + 1 : 0)).isEqualTo(content);
+    }
+
+    @Test
+    void aFewAreTriedAgainHoweverSlowlyTheyCome() throws IOException {
+        patience = Duration.ofNanos(1);
+
+        assertThat(readFlipping(answer -> answer < 5 ? answer + 1 : 0)).isEqualTo(content);
     }
 
     @Test
@@ -66,7 +74,7 @@ class DamageOnTheWayTest {
         };
         Class<?>[] types = {ObjectStore.class};
         var store = (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, damaging);
-        var objects = new ArchiveObjects(store, "", Duration.ofMinutes(1));
+        var objects = new ArchiveObjects(store, "", patience);
         objects.put("segment", ByteSource.of(content), BYTES);
         return objects.open("segment").read(0, BYTES);
     }
