@@ -20,4 +20,11 @@ stood. PostgreSQL now does too. It costs no round trip, since the driver is told
 **Tests.** `ViewTransactionBehaviour`: `norMayTheHandlerOfAnotherViewOrVersion`, `norMayTheSwitchOfAnotherView` and
 `norIfTheTableIsTheApplications`; `PostgresViewTest.aTriggerThatAdmitsEveryViewIsReplaced`. All four failed before.
 
+**A regression.** The first trigger looked for the checkpoints in its table's schema. An independent check of the fix
+stopped a sound view whose checkpoints lay later on the search path. The trigger is told that schema too
+(`aViewsTablesMayBeInAnotherSchemaThanItsCheckpoints`).
+
+The same check found that the first start, which changes tables, made all readers queue behind one long report. It waits
+a second at a time (`aStartThatChangesTablesKeepsNoReaderBehindALongOne`).
+
 **Cost.** One more query for each table that a transaction changes, inside the database. It was not measured.

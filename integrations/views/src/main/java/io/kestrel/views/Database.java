@@ -9,6 +9,9 @@ import javax.sql.DataSource;
 
 /** The user's database, as one instance of one view uses it. A connection is borrowed for each piece of work. */
 final class Database {
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
+    private static final int MOST_WAITS_FOR_READERS = 100;
+    private static final long READERS_TURN_MILLIS = 2_000;
     private static final int VALIDATION_SECONDS = 5;
 
     @FunctionalInterface
@@ -75,6 +78,21 @@ final class Database {
             dialect.beginSchemaChange(sql);
             return work.run(sql);
         });
+    }
+
+    /** For tables that are in use. All their readers queue behind a change that waits for one, so it waits only briefly each time. */
+    <T> T schemaChangeBetweenReaders(Work<T> work) throws Exception {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return schemaChange(sql -> {
+                    dialect.limitLockWaits(sql);
+                    return work.run(sql);
+                });
+            } catch (SQLException e) {
+                if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState()) || attempt == MOST_WAITS_FOR_READERS) throw e;
+                Thread.sleep(READERS_TURN_MILLIS);
+            }
+        }
     }
 
     private <T> T committing(Work<T> work) throws Exception {

@@ -34,14 +34,14 @@ final class PostgresDialect implements Dialect {
     private static final String SNAPSHOT_TOO_OLD = "This transaction began before the view was rebuilt. Try it again.";
 
     /**
-     * Its arguments are a condition, and a setting that spares the rest of the transaction the question. Its refusal has the
-     * state of a missing right, so the view parks no event for it.
+     * Its arguments are a condition, a setting that spares the rest of the transaction the question, and the schema of the
+     * checkpoints. Its refusal has the state of a missing right, so the view parks no event for it.
      */
     private static final String ADMIT = """
             CREATE FUNCTION kestrel_view_admit() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog AS $$
             DECLARE admitted BOOLEAN;
             BEGIN
-                PERFORM set_config('search_path', quote_ident(TG_TABLE_SCHEMA), true);
+                PERFORM set_config('search_path', quote_ident(TG_TABLE_SCHEMA) || ', ' || TG_ARGV[2], true);
                 EXECUTE 'SELECT ' || TG_ARGV[0] INTO admitted;
                 IF NOT admitted THEN RAISE insufficient_privilege USING MESSAGE = '%s'; END IF;
                 PERFORM set_config(TG_ARGV[1], 'on', true);
@@ -129,14 +129,17 @@ final class PostgresDialect implements Dialect {
         if (sql.query("SELECT 1 WHERE to_regprocedure('kestrel_view_admit()') IS NULL", row -> true)
                         .size()
                 == 1) sql.execute(ADMIT);
-        sql.execute("SET LOCAL lock_timeout = '30s'");
         sql.execute("DROP TRIGGER IF EXISTS kestrel_fence ON " + copy);
+        String schema = sql.query(
+                        "SELECT quote_literal(relnamespace::regnamespace::text) FROM pg_class WHERE oid = to_regclass('kestrel_view_checkpoints')",
+                        row -> row.getString(1))
+                .get(0);
         String admitted = "kestrel.admitted_" + UUID.randomUUID().toString().replace("-", "");
         sql.execute("""
                 CREATE TRIGGER kestrel_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s FOR EACH STATEMENT
                 WHEN (current_setting('%2$s', true) IS DISTINCT FROM 'on' AND current_setting('application_name') <> '%3$s')
-                EXECUTE FUNCTION kestrel_view_admit('%4$s', '%2$s')""".formatted(
-                copy, admitted, LABEL + "repair", version.isOwnTransaction(this).replace("'", "''")));
+                EXECUTE FUNCTION kestrel_view_admit('%4$s', '%2$s', %5$s)""".formatted(
+                copy, admitted, LABEL + "repair", version.isOwnTransaction(this).replace("'", "''"), schema));
     }
 
     /** An idle-in-transaction timeout would not do: a client that freezes while it sends a batch leaves its session active. */

@@ -62,7 +62,7 @@ final class Schema {
     /** For the tables of an earlier release. It looks again under the lock, since another instance may be starting too. */
     private static void ensureColumn(Database database, String table, String column, String type) throws Exception {
         if (database.reading(sql -> hasColumn(sql, table, column))) return;
-        database.schemaChange(sql -> {
+        database.schemaChangeBetweenReaders(sql -> {
             if (!hasColumn(sql, table, column))
                 sql.execute("ALTER TABLE %s ADD COLUMN %s %s".formatted(table, column, type));
             return true;

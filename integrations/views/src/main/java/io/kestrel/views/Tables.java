@@ -41,7 +41,7 @@ final class Tables {
      */
     static void mendFences(View view, Database database) throws Exception {
         for (String table : view.tables().keySet()) {
-            database.schemaChange(sql -> {
+            database.schemaChangeBetweenReaders(sql -> {
                 if (new Versions(view, database.dialect()).stage(sql) != Versions.Stage.RETIRED)
                     database.dialect().fence(sql, copyName(table, view.version()), Checkpoints.of(view));
                 return true;

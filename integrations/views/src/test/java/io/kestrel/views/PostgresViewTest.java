@@ -377,6 +377,45 @@ class PostgresViewTest {
         }
 
         @Test
+        void aViewsTablesMayBeInAnotherSchemaThanItsCheckpoints() throws Exception {
+            start(View.named("first", Query.ofTypes(type)).onEvent((_, _) -> {}));
+            database.execute("CREATE SCHEMA shop");
+
+            try (TestDatabase shop = TestDatabase.at(database.pool().getJdbcUrl() + "&currentSchema=shop,public");
+                    RunningView view =
+                            seats().onFailure(QUICK_STOP).onEvent(this::apply).start(cluster.client(), shop.pool())) {
+                Position last = append("A:1");
+                eventually().until(() -> view.status().state() == State.STOPPED || view.await(last, MOMENT));
+            }
+
+            assertThat(database.select("SELECT steps FROM shop.seats")).containsExactly("1");
+        }
+
+        @Test
+        void aStartThatChangesTablesKeepsNoReaderBehindALongOne() throws Exception {
+            start(seats().onEvent(this::apply)).close();
+            database.execute("ALTER TABLE kestrel_view_checkpoints DROP COLUMN term");
+            CompletableFuture<RunningView> starting;
+
+            try (Connection report = database.pool().getConnection()) {
+                report.setAutoCommit(false);
+                new Sql(report).query("SELECT 1 FROM kestrel_view_checkpoints", _ -> true);
+                starting = CompletableFuture.supplyAsync(
+                        () -> start(seats().onEvent(this::apply)), Thread::startVirtualThread);
+                eventually()
+                        .until(() -> !database.select(
+                                        "SELECT pid FROM pg_locks WHERE NOT granted AND relation = 'kestrel_view_checkpoints'::regclass")
+                                .isEmpty());
+
+                database.execute(
+                        "BEGIN; SET LOCAL lock_timeout = '60s'; SELECT 1 FROM kestrel_view_checkpoints; COMMIT");
+                report.rollback();
+            }
+
+            awaitRows(starting.join(), append("A:1"), "A:1");
+        }
+
+        @Test
         void aNamesakeInAnotherSchemaIsLeftAlone() throws Exception {
             database.execute("CREATE SCHEMA other");
             try (TestDatabase other = TestDatabase.at(database.pool().getJdbcUrl() + "&currentSchema=other");
