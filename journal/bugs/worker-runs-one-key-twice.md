@@ -10,6 +10,10 @@ may settle the copy of the sale, and the refund then comes to this one. So an an
 A message with a busy key waits 100 ms, and is then given back as unhandled for 500 ms. Holding it for longer would use up its time.
 Giving it back at once would slow each handler that acknowledges by an append, whose successor can arrive before it has returned.
 
-**What is left.** Two processes can still overlap on a key after a change of leader. Their appends cannot, because of the receipts.
+The first fix kept keys busy for as long as the handler ran. An independent check of it found that a handler that hangs then kept its message
+from being tried again or parked, for good. Failing each copy would count attempts that no handler saw, and park the key's later messages too.
+So a handler loses its keys after twice `ackWithin`, and at least 15 s.
 
-**Test.** `WorkersTest`, for all three clients. **Cost.** A worker of an ordered consumer reads every event's tags. Two fields in the answer.
+**What is left.** A handler that comes back after that can overlap with a later one. Two processes can still overlap on a key after a change of leader. Their appends cannot, because of the receipts.
+
+**Test.** `WorkersTest`, for all three clients. **Cost.** A worker of an ordered consumer reads every event's tags. Three fields in the answer.

@@ -67,6 +67,20 @@ def test_a_refund_waits_for_the_handler_of_its_sale_although_that_is_settled(kes
     assert effects == ["Viewed", "Sold", "Refunded"]
 
 
+def test_a_handler_that_hangs_is_passed_over(kestrel, name):
+    kestrel.consumers.put(name, Query.of(tags=name), order_by="fan:", max_attempts=1000, ack_within=1)
+    both, stop = threading.Barrier(2), threading.Event()
+
+    def handle(_):
+        try:
+            stop.is_set() or both.wait(PATIENCE)
+        finally:
+            stop.set()
+
+    kestrel.consumers.work(name, handle, stop=stop)
+    assert not both.broken
+
+
 class UnprintableError(Exception):
     def __repr__(self):
         return self.args[0]

@@ -123,7 +123,7 @@ export class Consumers {
       position: Number(events[0]?.position),
       events: events.map(decode.event),
     }));
-    return { messages, orderBy: answer.orderBy };
+    return { messages, orderBy: answer.orderBy, ackWithinMillis: answer.ackWithinMillis };
   }
 
   /** Gives, once the others have committed, the receipts that had ended. */

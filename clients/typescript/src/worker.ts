@@ -1,4 +1,4 @@
-import { BusyKeys } from "./busy-keys.js";
+import { BusyKeys, type Settings } from "./busy-keys.js";
 import type { Message } from "./consumers.js";
 import * as encode from "./encode.js";
 import { UnavailableError } from "./errors.js";
@@ -21,7 +21,7 @@ export interface WorkOptions {
 
 /** What a worker asks of the cluster, for its consumer. */
 export interface WorkerCalls {
-  receive(max: number, waitMillis: number): Promise<{ messages: Message[]; orderBy: string }>;
+  receive(max: number, waitMillis: number): Promise<{ messages: Message[] } & Settings>;
   ack(receipts: Receipt[]): Promise<unknown>;
   nack(receipt: Receipt, how: { error?: string; delayMillis: number; unhandled?: boolean }): Promise<unknown>;
 }
@@ -68,8 +68,8 @@ export async function work(
   };
 
   const busyKeys = new BusyKeys();
-  const handle = async (message: Message, orderBy: string) => {
-    const release = await busyKeys.take(message, orderBy);
+  const handle = async (message: Message, settings: Settings) => {
+    const release = await busyKeys.take(message, settings);
     if (!release)
       return calls.nack(message.receipt, { unhandled: true, delayMillis: BUSY_KEY_RETRY_MILLIS }).catch(onError);
     try {
@@ -90,7 +90,7 @@ export async function work(
     calls.receive(max, POLL_MILLIS).catch((error: unknown) => {
       if (!(error instanceof UnavailableError)) throw error;
       if (!closing.aborted) onError(error);
-      return { messages: [], orderBy: "" };
+      return { messages: [], orderBy: "", ackWithinMillis: 0 };
     });
   try {
     while (!signal?.aborted && !closing.aborted) {
@@ -98,9 +98,9 @@ export async function work(
         await new Promise<void>((resolve) => (onRoom = resolve));
         continue;
       }
-      const { messages, orderBy } = await poll(concurrency - running.size);
+      const { messages, ...settings } = await poll(concurrency - running.size);
       for (const message of messages) {
-        const task = handle(message, orderBy).finally(() => {
+        const task = handle(message, settings).finally(() => {
           running.delete(task);
           onRoom?.();
         });

@@ -38,4 +38,28 @@ const throwWhatCannotBePrinted = () => {
 };
 assert.deepEqual(await workThrough("ts-unprintable", throwWhatCannotBePrinted), ["Refunded"]);
 assert.equal((await consumers.parked("ts-unprintable")).length, 1);
+
+// A handler that hangs is passed over.
+await consumers.put("ts-hung", { tags: ["ts-hung"] }, { maxAttempts: 1000, ackWithinMillis: 1000 });
+await kestrel.append({ type: "Sold", tags: ["ts-hung"] });
+const stop = new AbortController();
+let begun = 0;
+const hangOnce = async () => {
+  if (++begun === 1) await sleep(60_000, undefined, { signal: stop.signal }).catch(() => undefined);
+  stop.abort(begun);
+};
+await consumers.work("ts-hung", hangOnce, { signal: stop.signal });
+assert.equal(stop.signal.reason, 2);
+
+// A message arrives while a handler computes.
+await consumers.put("ts-busy", { tags: ["ts-busy"] }, { maxAttempts: 1, ackWithinMillis: 3_600_000 });
+const followUp = { afterMillis: 300, events: [{ type: "Released", tags: ["ts-busy"] }] };
+await kestrel.append({ type: "Held" }, { followUp });
+let answer = consumers.receive("ts-busy", { waitMillis: 500 });
+await sleep(50);
+Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2000);
+for (let polls = 0; (await answer).length === 0; polls++) {
+  assert.ok(polls < 120, "the message was lost");
+  answer = consumers.receive("ts-busy", { waitMillis: 500 });
+}
 kestrel.close();

@@ -32,10 +32,11 @@ class Message:
 
 @dataclass(frozen=True)
 class Received:
-    """One answer to a worker. A node of the previous release leaves `order_by` empty."""
+    """One answer to a worker. A node of the previous release leaves the settings empty."""
 
     messages: list[Message]
     order_by: str
+    ack_within: float
 
 
 @dataclass(frozen=True)
@@ -98,7 +99,7 @@ class ConsumerCalls:
         messages = [
             Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found.messages
         ]
-        return Received(messages, found.order_by)
+        return Received(messages, found.order_by, found.ack_within_millis / 1000)
 
     def ack(self, name: str, receipts: Sequence[Receipt]) -> Steps[list[Receipt]]:
         request = pb.AckRequest(consumer=name, receipts=[receipt.token for receipt in receipts])

@@ -8,6 +8,7 @@ import contextlib
 import logging
 import queue
 import threading
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Protocol
@@ -24,6 +25,9 @@ _LONGEST_RETRY_SECONDS = 300
 # Enough for a handler to return whose append has just acknowledged its message.
 _BUSY_KEY_WAIT_SECONDS = 0.1
 _BUSY_KEY_RETRY_SECONDS = 0.5
+# A handler counts as hung after twice `ack_within`, but never sooner than this.
+_LEAST_CLAIM_SECONDS = 15
+_DEFAULT_ACK_WITHIN_SECONDS = 30
 
 
 class Run(Protocol):
@@ -40,6 +44,29 @@ class _Job:
 
     message: Message
     keys: set[int | str]
+    claim_seconds: float
+
+
+class _BusyKeys:
+    """The keys of the running handlers. The leader keeps the order only until their receipts end.
+
+    A handler that hangs loses its keys in the end, or its message could never be tried again or parked.
+    """
+
+    def __init__(self) -> None:
+        self._claims: dict[int | str, tuple[_Job, float]] = {}
+
+    def try_to_take(self, job: _Job) -> bool:
+        now = time.monotonic()
+        if any(key in self._claims and self._claims[key][1] > now for key in job.keys):
+            return False
+        self._claims |= dict.fromkeys(job.keys, (job, now + job.claim_seconds))
+        return True
+
+    def release(self, job: _Job) -> None:
+        for key in job.keys:
+            if key in self._claims and self._claims[key][0] is job:
+                del self._claims[key]
 
 
 class _Worker:
@@ -52,8 +79,7 @@ class _Worker:
         self._name = name
         self._concurrency = concurrency
         self._handled: list[Receipt] = []
-        # The keys of the running handlers. The leader keeps the order only until their receipts end.
-        self._busy: set[int | str] = set()
+        self._busy = _BusyKeys()
         self._interrupted = False
 
     def _goes_on(self) -> bool:
@@ -69,7 +95,8 @@ class _Worker:
         if self._interrupted and received.messages:
             yield from self._give_back(received.messages, 0)
             return []
-        return [_Job(message, _keys_of(message, received.order_by)) for message in received.messages]
+        claim = max(_LEAST_CLAIM_SECONDS, 2 * (received.ack_within or _DEFAULT_ACK_WITHIN_SECONDS))
+        return [_Job(message, _keys_of(message, received.order_by), claim) for message in received.messages]
 
     def _acknowledge(self, own: Message) -> Steps[None]:
         receipts = self._handled[:]
@@ -163,9 +190,7 @@ class ThreadWorker(_Worker):
 
     def _take_keys(self, job: _Job) -> bool:
         with self._changed:
-            if free := self._changed.wait_for(lambda: self._busy.isdisjoint(job.keys), _BUSY_KEY_WAIT_SECONDS):
-                self._busy |= job.keys
-            return free
+            return self._changed.wait_for(lambda: self._busy.try_to_take(job), _BUSY_KEY_WAIT_SECONDS)
 
     def _handle(self, job: _Job) -> None:
         try:
@@ -184,7 +209,7 @@ class ThreadWorker(_Worker):
                     raise TypeError("the handler is async, so it has not run; use AsyncClient")
         finally:
             with self._changed:
-                self._busy -= job.keys
+                self._busy.release(job)
                 self._changed.notify_all()
 
 
@@ -229,10 +254,9 @@ class TaskWorker(_Worker):
     async def _take_keys(self, job: _Job) -> bool:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_BUSY_KEY_WAIT_SECONDS):
-                while not self._busy.isdisjoint(job.keys):
+                while not self._busy.try_to_take(job):
                     self._keys_freed.clear()
                     await self._keys_freed.wait()
-                self._busy |= job.keys
                 return True
         return False
 
@@ -257,7 +281,7 @@ class TaskWorker(_Worker):
             with resume_trace(job.message.events[0]):
                 await self._handler(job.message)
         finally:
-            self._busy -= job.keys
+            self._busy.release(job)
             self._keys_freed.set()
 
 

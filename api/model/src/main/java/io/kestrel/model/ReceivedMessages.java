@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -7,5 +8,6 @@ import java.util.List;
  *
  * @param orderBy empty if the consumer has no order, or a node of the previous release has not said
  * @param maxAttempts zero if such a node has not said
+ * @param ackWithin likewise
  */
-public record ReceivedMessages(List<ConsumerMessage> messages, String orderBy, int maxAttempts) {}
+public record ReceivedMessages(List<ConsumerMessage> messages, String orderBy, int maxAttempts, Duration ackWithin) {}

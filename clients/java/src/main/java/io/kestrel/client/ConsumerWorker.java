@@ -43,7 +43,10 @@ public final class ConsumerWorker implements AutoCloseable {
     private static final long LONGEST_RETRY_SECONDS = 300;
     private static final Nack KEY_IS_BUSY = new Nack(false, "", Duration.ofMillis(500));
 
-    /** It is called on several threads at once, but never for two messages with an order key in common. */
+    /**
+     * It is called on several threads at once, but never for two messages with an order key in common. The exception is a call that hangs:
+     * it is passed over once it has lasted both twice {@code ackWithin} and 15 s.
+     */
     public interface Handler {
         void handle(ConsumerMessage message) throws Exception;
     }
@@ -51,7 +54,7 @@ public final class ConsumerWorker implements AutoCloseable {
     /** @param nack null to acknowledge */
     private record Finished(Receipt receipt, @Nullable Nack nack) {}
 
-    private record Waiting(ConsumerMessage message, String orderBy, long sinceNanos) {}
+    private record Waiting(ConsumerMessage message, String orderBy, Duration ackWithin, long sinceNanos) {}
 
     private final ConsumerClient client;
     private final String consumer;
@@ -168,7 +171,7 @@ public final class ConsumerWorker implements AutoCloseable {
             problem = null;
             locked(() -> {
                 looksAhead = received.maxAttempts() != 1;
-                received.messages().forEach(message -> waiting.add(new Waiting(message, received.orderBy(), nowNanos)));
+                received.messages().forEach(message -> waiting.add(new Waiting(message, received.orderBy(), received.ackWithin(), nowNanos)));
                 messageCame.signal();
                 return 0;
             });
@@ -221,12 +224,12 @@ public final class ConsumerWorker implements AutoCloseable {
     }
 
     private Finished handleInOrder(Waiting next) {
-        Set<Object> keys = BusyKeys.of(next.message(), next.orderBy());
-        if (!busyKeys.take(keys)) return new Finished(next.message().receipt(), KEY_IS_BUSY);
+        BusyKeys.Claim claim = busyKeys.take(BusyKeys.of(next.message(), next.orderBy()), next.ackWithin());
+        if (claim == null) return new Finished(next.message().receipt(), KEY_IS_BUSY);
         try {
             return handle(next.message());
         } finally {
-            busyKeys.release(keys);
+            busyKeys.release(claim);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.protocol.direct;
 
+import java.time.Duration;
 import static io.kestrel.protocol.direct.ProtoReader.SIZED;
 import static io.kestrel.protocol.direct.ProtoReader.VARINT;
 
@@ -42,6 +43,7 @@ public final class MessagesCodec {
         }
         out.text(ConsumersWire.Messages.ORDER_BY_FIELD_NUMBER, received.orderBy());
         out.number(ConsumersWire.Messages.MAX_ATTEMPTS_FIELD_NUMBER, received.maxAttempts());
+        out.number(ConsumersWire.Messages.ACK_WITHIN_MILLIS_FIELD_NUMBER, received.ackWithin().toMillis());
         return out.finish();
     }
 
@@ -49,16 +51,18 @@ public final class MessagesCodec {
         List<ConsumerMessage> messages = new ArrayList<>();
         String orderBy = "";
         int maxAttempts = 0;
+long ackWithinMillis = 0;
         for (ProtoReader in = new ProtoReader(answer.bytes(), answer.length()); in.hasMore(); ) {
             int tag = in.tag();
             switch (tag) {
                 case ConsumersWire.Messages.MESSAGES_FIELD_NUMBER << 3 | SIZED -> messages.add(message(consumer, in));
                 case ConsumersWire.Messages.ORDER_BY_FIELD_NUMBER << 3 | SIZED -> orderBy = in.text();
                 case ConsumersWire.Messages.MAX_ATTEMPTS_FIELD_NUMBER << 3 | VARINT -> maxAttempts = (int) in.number();
+case ConsumersWire.Messages.ACK_WITHIN_MILLIS_FIELD_NUMBER << 3 | VARINT -> ackWithinMillis = in.number();
                 default -> in.skip(tag);
             }
         }
-        return new ReceivedMessages(messages, orderBy, maxAttempts);
+        return new ReceivedMessages(messages, orderBy, maxAttempts, Duration.ofMillis(ackWithinMillis));
     }
 
     private static ConsumerMessage message(String consumer, ProtoReader in) throws IOException {

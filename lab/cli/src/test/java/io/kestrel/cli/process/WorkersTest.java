@@ -57,6 +57,19 @@ class WorkersTest extends RealProcessTest {
     }
 
     @Test
+    void aJavaHandlerThatHangsIsPassedOver() {
+        consumers.put(ConsumerDefinition.of("hung", Query.ALL).ackWithin(Duration.ofSeconds(1)).maxAttempts(1000));
+        committed(kestrel.append(Append.of(Event.of("Sold"))));
+
+        closedAfterwards(consumers.work("hung", _ -> {
+            effects.add("begun");
+            await("another attempt", () -> effects.size() > 1);
+        }));
+
+        await("another attempt", () -> effects.size() > 1);
+    }
+
+    @Test
     void ofPython() throws IOException {
         Toolchain.prepare("python", ClientBuilds::installPython);
         Toolchain.run(

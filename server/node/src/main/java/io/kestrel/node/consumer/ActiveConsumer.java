@@ -109,7 +109,7 @@ final class ActiveConsumer {
 
     private Offer offer(List<Dealt> dealt, long tooLarge) {
         ConsumerDefinition definition = dispatcher == null ? firstDefinition : dispatcher.definition();
-        return new Offer(dealt, tooLarge, definition.orderBy(), definition.maxAttempts());
+        return new Offer(dealt, tooLarge, definition.orderBy(), definition.maxAttempts(), definition.ackWithin());
     }
 
     private Offer nothingFor(Demand demand) {

@@ -30,6 +30,8 @@ final class MessageFetcher {
     private static final Duration LONGEST_HOLD = Duration.ofMillis(500);
     /** How long the worker of a node that has none of its messages waits, before it is told to try another. */
     private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(2);
+    /** Clients wait for a node that answers their pings. So one that gets no answer itself must send a patient worker elsewhere. */
+    private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(10);
     /** Well within what a gRPC client takes by default. */
     private static final long ANSWER_BYTES = Math.min(HeapLimits.PAGE_BYTES, 1 << 20);
 
@@ -41,7 +43,8 @@ final class MessageFetcher {
         this.reads = reads;
     }
 
-    ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller) {
+    ReceivedMessages receive(String consumer, int max, Duration wait, Caller worker) {
+        Caller caller = worker.nanosLeft() > 2 * LONGEST_ATTEMPT.toNanos() ? worker.forAtMost(LONGEST_ATTEMPT) : worker;
         long largestBytes = caller.charge().mostGrowth() / AnswerSize.COPIES;
         var demand = new Demand(max, Math.min(ANSWER_BYTES, largestBytes), largestBytes, true);
         while (true) {

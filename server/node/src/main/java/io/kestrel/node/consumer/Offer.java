@@ -1,5 +1,6 @@
 package io.kestrel.node.consumer;
 
+import java.time.Duration;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ReceivedMessages;
 import java.util.List;
@@ -10,11 +11,11 @@ import java.util.concurrent.TimeUnit;
  *
  * @param tooLarge if nothing was dealt, the position of a ready message that the node could never hold. Otherwise zero.
  */
-record Offer(List<Dealt> dealt, long tooLarge, String orderBy, int maxAttempts) {
+record Offer(List<Dealt> dealt, long tooLarge, String orderBy, int maxAttempts, Duration ackWithin) {
     /** An offer lasts this much longer than {@code ackWithin}. A node that needs more time to hand it on must renew it. */
     static final long TRANSIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     ReceivedMessages with(List<ConsumerMessage> messages) {
-        return new ReceivedMessages(messages, orderBy, maxAttempts);
+        return new ReceivedMessages(messages, orderBy, maxAttempts, ackWithin);
     }
 }
