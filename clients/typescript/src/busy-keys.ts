@@ -25,7 +25,8 @@ export class BusyKeys {
   async take({ position, events }: Message, { orderBy, ackWithinMillis }: Settings): Promise<(() => void) | undefined> {
     const tags = orderBy ? events.flatMap((event) => event.tags) : [];
     const keys = [position, ...tags.filter((tag) => tag.startsWith(orderBy))];
-    const firstBusy = () => keys.map((key) => this.#busy.get(key)).find((claim) => claim && claim.until > performance.now())?.freed;
+    const firstBusy = () =>
+      keys.map((key) => this.#busy.get(key)).find((claim) => claim && claim.until > performance.now())?.freed;
     let timeIsUp: Promise<boolean> | undefined;
     for (let freed = firstBusy(); freed; freed = firstBusy()) {
       timeIsUp ??= sleep(LONGEST_WAIT_MILLIS, false);

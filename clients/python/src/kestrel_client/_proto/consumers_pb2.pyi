@@ -75,16 +75,18 @@ class ReceiveRequest(_message.Message):
     def __init__(self, consumer: _Optional[str] = ..., max: _Optional[int] = ..., wait_millis: _Optional[int] = ...) -> None: ...
 
 class Messages(_message.Message):
-    __slots__ = ("messages", "order_by", "max_attempts", "applied_term")
+    __slots__ = ("messages", "order_by", "max_attempts", "ack_within_millis", "applied_term")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     ORDER_BY_FIELD_NUMBER: _ClassVar[int]
     MAX_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    ACK_WITHIN_MILLIS_FIELD_NUMBER: _ClassVar[int]
     APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     order_by: str
     max_attempts: int
+    ack_within_millis: int
     applied_term: int
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., order_by: _Optional[str] = ..., max_attempts: _Optional[int] = ..., applied_term: _Optional[int] = ...) -> None: ...
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., order_by: _Optional[str] = ..., max_attempts: _Optional[int] = ..., ack_within_millis: _Optional[int] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class Message(_message.Message):
     __slots__ = ("receipt", "attempt", "events")

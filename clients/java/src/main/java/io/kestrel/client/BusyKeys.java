@@ -1,15 +1,14 @@
 package io.kestrel.client;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.StoredEvent;
-import java.util.Collections;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages and order keys that one worker's handlers are at. The leader keeps the order only while receipts hold, and a handler can
@@ -54,7 +53,8 @@ final class BusyKeys {
                 return null;
             }
         }
-        long claimNanos = ackWithin.isZero() ? DEFAULT_CLAIM_NANOS : Math.max(LEAST_CLAIM_NANOS, 2 * ackWithin.toNanos());
+        long claimNanos =
+                ackWithin.isZero() ? DEFAULT_CLAIM_NANOS : Math.max(LEAST_CLAIM_NANOS, 2 * ackWithin.toNanos());
         var claim = new Claim(keys, System.nanoTime() + claimNanos);
         for (Object key : keys) busyUntilNanos.put(key, claim.untilNanos());
         return claim;

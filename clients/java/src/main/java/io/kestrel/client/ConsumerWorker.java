@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -171,7 +170,9 @@ public final class ConsumerWorker implements AutoCloseable {
             problem = null;
             locked(() -> {
                 looksAhead = received.maxAttempts() != 1;
-                received.messages().forEach(message -> waiting.add(new Waiting(message, received.orderBy(), received.ackWithin(), nowNanos)));
+                received.messages()
+                        .forEach(message ->
+                                waiting.add(new Waiting(message, received.orderBy(), received.ackWithin(), nowNanos)));
                 messageCame.signal();
                 return 0;
             });

@@ -1,6 +1,5 @@
 package io.kestrel.protocol.direct;
 
-import java.time.Duration;
 import static io.kestrel.protocol.direct.ProtoReader.SIZED;
 import static io.kestrel.protocol.direct.ProtoReader.VARINT;
 
@@ -11,6 +10,7 @@ import io.kestrel.model.ReceivedMessages;
 import io.kestrel.protocol.ConsumersGrpc;
 import io.kestrel.protocol.ConsumersWire;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,7 +43,9 @@ public final class MessagesCodec {
         }
         out.text(ConsumersWire.Messages.ORDER_BY_FIELD_NUMBER, received.orderBy());
         out.number(ConsumersWire.Messages.MAX_ATTEMPTS_FIELD_NUMBER, received.maxAttempts());
-        out.number(ConsumersWire.Messages.ACK_WITHIN_MILLIS_FIELD_NUMBER, received.ackWithin().toMillis());
+        out.number(
+                ConsumersWire.Messages.ACK_WITHIN_MILLIS_FIELD_NUMBER,
+                received.ackWithin().toMillis());
         return out.finish();
     }
 
@@ -51,14 +53,15 @@ public final class MessagesCodec {
         List<ConsumerMessage> messages = new ArrayList<>();
         String orderBy = "";
         int maxAttempts = 0;
-long ackWithinMillis = 0;
+        long ackWithinMillis = 0;
         for (ProtoReader in = new ProtoReader(answer.bytes(), answer.length()); in.hasMore(); ) {
             int tag = in.tag();
             switch (tag) {
                 case ConsumersWire.Messages.MESSAGES_FIELD_NUMBER << 3 | SIZED -> messages.add(message(consumer, in));
                 case ConsumersWire.Messages.ORDER_BY_FIELD_NUMBER << 3 | SIZED -> orderBy = in.text();
                 case ConsumersWire.Messages.MAX_ATTEMPTS_FIELD_NUMBER << 3 | VARINT -> maxAttempts = (int) in.number();
-case ConsumersWire.Messages.ACK_WITHIN_MILLIS_FIELD_NUMBER << 3 | VARINT -> ackWithinMillis = in.number();
+                case ConsumersWire.Messages.ACK_WITHIN_MILLIS_FIELD_NUMBER << 3 | VARINT ->
+                    ackWithinMillis = in.number();
                 default -> in.skip(tag);
             }
         }

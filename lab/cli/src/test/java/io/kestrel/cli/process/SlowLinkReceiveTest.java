@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.lab.tools.ClientBuilds;
 import io.kestrel.model.Append;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Event;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.kestrel.lab.tools.ClientBuilds;
 
 /** A client that gave up a receive while its answer was arriving would lose the message for an hour. */
 class SlowLinkReceiveTest extends RealProcessTest {
@@ -21,14 +21,17 @@ class SlowLinkReceiveTest extends RealProcessTest {
         ClientProxy link = closedAfterwards(new ClientProxy());
         start(options(1).customise(link::before));
         String address = link.addressOf(cluster.nodes().getFirst().id());
-        KestrelClient kestrel = closedAfterwards(KestrelClient.builder(List.of(address)).timeout(PATIENCE).build());
+        KestrelClient kestrel = closedAfterwards(
+                KestrelClient.builder(List.of(address)).timeout(PATIENCE).build());
         for (String name : List.of("java", "python", "typescript"))
             kestrel.consumers().put(ConsumerDefinition.of(name, Query.ALL).ackWithin(Duration.ofHours(1)));
-        committed(kestrel.append(Append.of(Collections.nCopies(3, Event.of("PlanDrawn").withData("x".repeat(800_000))))));
+        committed(kestrel.append(
+                Append.of(Collections.nCopies(3, Event.of("PlanDrawn").withData("x".repeat(800_000))))));
 
         link.slowDownTo(1_000_000);
 
-        assertThat(kestrel.consumers().receive("java", 1, Duration.ofMinutes(1))).hasSize(1);
+        assertThat(kestrel.consumers().receive("java", 1, Duration.ofMinutes(1)))
+                .hasSize(1);
         Toolchain.prepare("python", ClientBuilds::installPython);
         Toolchain.run(ClientBuilds.pythonFolder(), ClientBuilds.python(), "-c", """
                 import sys

@@ -58,7 +58,9 @@ class WorkersTest extends RealProcessTest {
 
     @Test
     void aJavaHandlerThatHangsIsPassedOver() {
-        consumers.put(ConsumerDefinition.of("hung", Query.ALL).ackWithin(Duration.ofSeconds(1)).maxAttempts(1000));
+        consumers.put(ConsumerDefinition.of("hung", Query.ALL)
+                .ackWithin(Duration.ofSeconds(1))
+                .maxAttempts(1000));
         committed(kestrel.append(Append.of(Event.of("Sold"))));
 
         closedAfterwards(consumers.work("hung", _ -> {

@@ -124,8 +124,8 @@ public final class ConsumerCalls {
         return store.settle(allowed(consumer, Consistency.ANY), receipts, nack, caller);
     }
 
-    public List<ParkedMessage> parked(String consumer, Position after) {
-        List<ParkedMessage> page = store.parked(allowed(consumer), after, caller);
+    public List<ParkedMessage> parked(String consumer, Position after, Consistency consistency) {
+        List<ParkedMessage> page = store.parked(allowed(consumer, consistency), after, consistency, caller);
         long bytes = page.stream()
                 .mapToLong(parked -> 128 + 3L * parked.error().length())
                 .sum();

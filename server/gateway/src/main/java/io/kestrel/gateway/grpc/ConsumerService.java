@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Position;
 import io.kestrel.protocol.ConsumerWire;
@@ -83,7 +84,7 @@ final class ConsumerService {
     private static ConsumersWire.ParkedList listParked(ConsumersWire.ListParkedRequest request, Call call) {
         var answer = ConsumersWire.ParkedList.newBuilder();
         call.consumers()
-                .parked(request.getConsumer(), FromWire.position("after", request.getAfter()))
+                .parked(request.getConsumer(), FromWire.position("after", request.getAfter()), Consistency.FRESH)
                 .forEach(parked -> answer.addParked(ConsumerWire.toWire(parked)));
         return answer.build();
     }

@@ -3,6 +3,7 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.ConsumerCalls;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.netty.handler.codec.http.HttpMethod;
@@ -47,7 +48,7 @@ final class ConsumerRoutes {
                 Route.post(ONE + "/ack", changing("stale", ConsumerRoutes::ack)).needing(Grant.APPEND),
                 Route.post(ONE + "/nack", changing("stale", ConsumerRoutes::nack))
                         .needing(Grant.APPEND),
-                Route.get(ONE + "/parked", ConsumerRoutes::parked, "after"),
+                Route.get(ONE + "/parked", ConsumerRoutes::parked, "after", "consistency"),
                 Route.post(ONE + "/replay", changing("messages", ConsumerRoutes::replay))
                         .needing(Grant.RULES),
                 Route.post(ONE + "/discard", changing("messages", ConsumerRoutes::discard))
@@ -88,7 +89,8 @@ final class ConsumerRoutes {
 
     private static void parked(Request request, Call call, Response response) {
         Position after = Objects.requireNonNullElse(request.position("after"), Position.of(0));
-        sendList(response, "parked", call.consumers().parked(nameIn(request), after), ConsumerJson::write);
+        Consistency consistency = Reach.of(request).fresh() ? Consistency.FRESH : Consistency.ANY;
+        sendList(response, "parked", call.consumers().parked(nameIn(request), after, consistency), ConsumerJson::write);
     }
 
     private static long replay(Request request, ConsumerCalls calls) {

@@ -65,7 +65,11 @@ public interface Consumers {
     List<String> settle(String consumer, List<String> receipts, @Nullable Nack nack, Caller caller);
 
     /** The oldest ones after a position, as of a fresh head. Only an empty list shows the end. */
-    List<ParkedMessage> parked(String consumer, Position after, Caller caller);
+    default List<ParkedMessage> parked(String consumer, Position after, Caller caller) {
+        return parked(consumer, after, Consistency.FRESH, caller);
+    }
+
+    List<ParkedMessage> parked(String consumer, Position after, Consistency consistency, Caller caller);
 
     /**
      * Returns how many messages will be delivered again.

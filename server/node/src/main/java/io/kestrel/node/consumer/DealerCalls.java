@@ -125,7 +125,9 @@ final class DealerCalls {
             dealt.add(new Dealt(new EventPositions(positions), serial + numbers.next(), attempt, eventBytes));
         }
         leaderRenews = in.hasMore();
-        return in.hasMore() ? new Offer(dealt, in.number(), in.text(), (int) in.number(), Duration.ofMillis(in.number())) : new Offer(dealt, 0, "", 0, Duration.ZERO);
+        return in.hasMore()
+                ? new Offer(dealt, in.number(), in.text(), (int) in.number(), Duration.ofMillis(in.number()))
+                : new Offer(dealt, 0, "", 0, Duration.ZERO);
     }
 
     private static CompletableFuture<Offer> answerReceive(Dealer dealer, Decoder in, long deadlineNanos) {
@@ -153,7 +155,8 @@ final class DealerCalls {
                 .bytes(numbers.take())
                 .number(offer.tooLarge())
                 .text(offer.orderBy())
-                .number(offer.maxAttempts()).number(offer.ackWithin().toMillis());
+                .number(offer.maxAttempts())
+                .number(offer.ackWithin().toMillis());
     }
 
     /** Gives the numbers, in the list, of the receipts that had ended. */

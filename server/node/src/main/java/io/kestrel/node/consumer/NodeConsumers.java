@@ -140,10 +140,10 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public List<ParkedMessage> parked(String consumer, Position after, Caller caller) {
+    public List<ParkedMessage> parked(String consumer, Position after, Consistency consistency, Caller caller) {
         // The pool would take an Invalid for a fault of the node.
         return await(reads.inPool(
-                        Consistency.FRESH,
+                        consistency,
                         caller,
                         view -> ConsumerRows.named(consumer, view)
                                 .map(found -> new ConsumerRows(found.id())

@@ -1,8 +1,8 @@
 package io.kestrel.node.consumer;
 
-import java.time.Duration;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.ReceivedMessages;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
