@@ -30,3 +30,6 @@ an asynchronous one is before them. The benchmarks' buyers share a show's tag an
 - A refused append waited until its predecessor *ended*, but a loser's answer is held back for seconds. It is now sent again at once (`TagOrderTest`).
 - A loser spent its turn waiting for its own client's first attempts, which were deferred to the end of that turn. They are let through before it.
 - Each Invalid append cost its successors 250 ms. The client sends them again as soon as it has that answer (`TagOrderTest`).
+
+**A second fault** (`java-ordered-appends-stay-stuck-after-an-outage`). After an outage longer than the timeout, nothing committed any more. The oldest append was always about to expire, so it was never judged,
+and held up all the rest. One with successors is now given up in the last second, or fifth, of its time. And only the first of a chain waits among the retries, which trickle until one succeeds.

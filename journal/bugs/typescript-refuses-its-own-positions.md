@@ -24,3 +24,5 @@ query out twice is still refused, and must name the history.
 **Tests.** The last two of `history.test.ts`, and `BarePositionTest.aLostPositionIsRefusedWithItsHistory`.
 
 **Cost.** Up to 10,000 numbers for each live query object, while `history` is outdated.
+
+**Later.** An independent check (`typescript-polled-query-lets-a-lost-checkpoint-pass`) polled a count with a view's own query, and its lost checkpoint passed. So only conditions go by the query object.

@@ -163,7 +163,7 @@ export class Kestrel {
       Store.method.lookUp,
       request,
       this.#deadline(options),
-      this.#given([], 0n, options),
+      this.#given(0n, options),
     );
     if (committed) return decode.committed(key, committed);
     return declined ? decode.declined(key, declined) : { kind: "open", key };
@@ -192,7 +192,7 @@ export class Kestrel {
   /** A read of any length, as of one head, fetched as it is iterated. The timeout bounds the wait for each page. */
   async *scan(query: model.Query, options: model.ReadOptions = {}): AsyncGenerator<model.StoredEvent, void> {
     const selection = encode.selection(query, encode.checkFields("options", options, READ));
-    const given = this.#given(query, selection.after, options);
+    const given = this.#given(selection.after, options);
     for await (const page of scan(this.#cluster, selection, this.#atLeast(options), given, () =>
       this.#deadline(options),
     )) {
@@ -225,8 +225,7 @@ export class Kestrel {
     const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
-    const { pin } = this.#cluster;
-    const history = pin.given(query, start, options.history).history ?? pin.historyOfACall;
+    const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOfACall;
     const deadline = () => this.#deadline({ signal });
     try {
       for await (const { events, through } of subscribe(this.#cluster, matching, start, history, deadline, onRetry)) {
@@ -244,14 +243,17 @@ export class Kestrel {
   }
 
   async #read(query: model.Query, selection: Selection, options: model.ConsistencyOptions) {
-    const given = this.#given(query, selection.after, options);
+    const given = this.#given(selection.after, options);
     const result = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options), given);
     this.#cluster.pin.handOut(query, result.head);
     return result;
   }
 
-  #given(query: model.Query, after: bigint, options: model.ConsistencyOptions): Given[] {
-    return [after, this.#atLeast(options) ?? 0n].map((each) => this.#cluster.pin.given(query, each, options.history));
+  #given(after: bigint, options: model.ConsistencyOptions): Given[] {
+    return [after, this.#atLeast(options) ?? 0n].map((position) => ({
+      position,
+      history: options.history?.toLowerCase(),
+    }));
   }
 
   #deadline({ timeout = this.#timeout, signal }: model.CallOptions): Deadline {

@@ -147,18 +147,18 @@ test("a client that was given an earlier history takes back its own positions", 
   const { kestrel, status } = await scripted(t, script, { history: HISTORY });
   Object.assign(status, forked(2n, EVERYONE));
   const [query, other] = [{ tags: ["seat:A1"] }, { tags: ["seat:A2"] }];
-  await assert.rejects(kestrel.read(other, { after: 5 }), stopped);
+  assert.equal((await kestrel.append(sale, { condition: { query: other, after: 5 } })).kind, "invalid");
 
   const { head } = await kestrel.read(query);
   assert.equal((await kestrel.append(sale, { condition: { query, after: head } })).kind, "committed");
   assert.equal((await kestrel.append(sale, { condition: { query, after: 6 } })).kind, "committed");
-  assert.equal((await kestrel.subscribeInBatches(query, { after: head }).next()).value?.through, 6);
+  await assert.rejects(kestrel.subscribeInBatches(query, { after: head }).next(), stopped);
   assert.equal((await kestrel.append(sale, { condition: { query: [], after: 4 }, history: NEW })).kind, "committed");
 
   assert.equal((await kestrel.append(sale, { condition: { query, after: 4 } })).kind, "invalid");
   await assert.rejects(kestrel.read(query, { after: head, history: HISTORY }), stopped);
   await kestrel.read(other);
-  await assert.rejects(kestrel.read(other, { after: 5 }), stopped);
+  assert.equal((await kestrel.append(sale, { condition: { query: other, after: 5 } })).kind, "invalid");
 });
 
 test("a call that names the history of a stored position is judged on any client", async (t) => {

@@ -117,6 +117,10 @@ final class ClusterRoute extends Route implements Store {
             turnAway(call, objection);
             return;
         }
+        if (call instanceof AppendCall append && append.place != null && append.place.isTooLateToLead()) {
+            call.giveUp(null);
+            return;
+        }
         Node node = call instanceof ReadCall<?> read ? nodeForRead(read) : members.forAppends();
         if (node != null && call instanceof AppendCall append && tagOrder.holds(append)) {
             if (call.attempts == 0) call.setBack("an earlier append on one of its tags has no answer yet");
@@ -153,7 +157,7 @@ final class ClusterRoute extends Route implements Store {
     private void retry(Call<?> call) {
         // From here on, no attempt that is still out is the latest.
         call.attempts++;
-        if (call instanceof AppendCall append && append.place != null) append.place.onAttemptFailed();
+        if (call instanceof AppendCall append && append.place != null && append.place.onAttemptFailed()) return;
         alert = true;
         retries(call.kind).add(call, System.nanoTime());
     }

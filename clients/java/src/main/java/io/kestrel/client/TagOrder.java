@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An append is sent only while its predecessors are under way, and not while one of them waits to be sent again.
  */
 final class TagOrder {
+    private static final long LEAST_LEFT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     enum Mode {
         IN_ORDER,
         /** Its caller waits for the answer, so it needs a place only behind others. */
@@ -30,6 +33,7 @@ final class TagOrder {
     final class Place {
         private final AppendCall call;
         private final long number = nextNumber++;
+        private final long enteredNanos = System.nanoTime();
         private final List<Link> links = new ArrayList<>();
 
         /** Its latest attempt had an order, and has not failed. */
@@ -41,8 +45,18 @@ final class TagOrder {
             this.call = call;
         }
 
-        void onAttemptFailed() {
+        /** Returns whether it now waits for a predecessor to be sent again, and so needs no turn of its own among the retries. */
+        boolean onAttemptFailed() {
             underWay = false;
+            held = links.stream().anyMatch(link -> link.before != null && !link.before.place.underWay);
+            return held;
+        }
+
+        /** After an outage the oldest is always about to expire. If it were sent, none behind it would ever be judged in time. */
+        boolean isTooLateToLead() {
+            long nowNanos = System.nanoTime();
+            return call.deadlineNanos - nowNanos < Math.min(LEAST_LEFT_NANOS, (nowNanos - enteredNanos) / 4)
+                    && links.stream().anyMatch(link -> link.after != null);
         }
 
         /** @param judged if not, the leader would wait for it in vain, so those that name it are sent again */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,22 @@ class TagOrderTest {
         assertThat(secondOfTwo(
                         InvalidRequestException.malformed("after", "is wrong").answer(), null))
                 .isInstanceOf(AppendResult.Committed.class);
+    }
+
+    @Test
+    void anAppendWhoseTimeIsUpIsNotSentAheadOfOthersAndTheyWaitForNoTurnAmongTheRetries() {
+        Route route = cluster.connect(0).route;
+        var order = new TagOrder(route);
+        List<TagOrder.Place> places = new ArrayList<>();
+        for (Duration left : List.of(Duration.ZERO, Duration.ofHours(1), Duration.ZERO)) {
+            var call = new AppendCall(
+                    route, Group.of(Append.of(Event.of("Sold", "show:7"))), false, Route.deadline(left), answers -> {});
+            order.enter(call.with(AppendCall.Options.of(TagOrder.Mode.IN_ORDER)));
+            places.add(Objects.requireNonNull(call.place));
+        }
+
+        assertThat(places).map(TagOrder.Place::isTooLateToLead).containsExactly(true, false, false);
+        assertThat(places).map(TagOrder.Place::onAttemptFailed).containsExactly(false, true, true);
     }
 
     /** A null answer is never sent. A resend of the second commits. */
