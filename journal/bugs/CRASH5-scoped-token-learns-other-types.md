@@ -16,6 +16,12 @@ every type of the rule.
 **Cost.** A scoped token's Declined costs a look-up of the rule, and is Unknown if that fails. A run of millions of
 foreign tags must fit in one timeout.
 
-**Still open.** A writer can still close an unused key that it guesses. The store cannot know whose an unused key is,
-`decide` needs to close keys, and an append uses one up just as well. It needs keys that are reserved for tokens. A
-token that guesses the key, tag and bound of another's declined limit sees that balance.
+**Closing another's key.** The store cannot know whose an unused key is. `decide` must close keys, and an append uses one up
+just as well, so forbidding `abandon` would protect nothing. Keys of each token's own would make a resend unsafe when the
+token is replaced. So a token's line says which keys are its service's, with `--own-keys`, and no other token can be the
+first to use one. A key that has been used stays global. That costs a fresh look-up for another's key, and nothing while
+no keys are reserved. `ScopeLeaksTest.onlyItsOwnersCanUseUpAReservedKeyButAnyTokenCanResend` needs the option, so it was
+not seen to fail.
+
+**Still open.** A key that nobody has reserved is anyone's. A token that guesses the key, tag and bound of another's
+declined limit sees that balance.

@@ -13,6 +13,8 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,25 @@ class ScopeLeaksTest extends SecureProcessTest {
 
         assertThat(clientWith(() -> successor).decide(next)).isInstanceOf(Outcome.Accepted.class);
         assertThat(client().count(Query.ALL)).isEqualTo(2);
+    }
+
+    @Test
+    void onlyItsOwnersCanUseUpAReservedKeyButAnyTokenCanResend() {
+        String ofTheMailer = startWithAMailer();
+        String ofTheShop = addToken("shop", "append", "--own-keys", "order-*");
+        String ofItsSuccessor = addToken("shop-2", "append");
+        KestrelClient mailer = clientWith(() -> ofTheMailer);
+        Append mail = Append.of(Event.of("MailSent")).withKey("order-17");
+
+        assertThat(List.of(
+                        mailer.abandon("order-17"), mailer.append(mail), mailer.append(mail.notAfter(Instant.EPOCH))))
+                .allMatch(answer -> answer instanceof AppendResult.Invalid invalid
+                        && invalid.kind() == AppendResult.Invalid.Kind.FORBIDDEN);
+        assertThat(mailer.abandon("mail-17")).isInstanceOf(AppendResult.Declined.class);
+        Append order = sale("A1", "ada").withKey("order-17");
+        committed(clientWith(() -> ofTheShop).append(order));
+        assertThat(committed(clientWith(() -> ofItsSuccessor).append(order)).duplicate())
+                .isTrue();
     }
 
     private String startWithAMailer() {

@@ -12,6 +12,7 @@ import io.kestrel.gateway.access.Token;
 import io.kestrel.gateway.access.TypeSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +64,14 @@ public final class TokenCommand {
                 description = "The most requests a second that each node takes from it.")
         int rate = Scope.ANY_RATE;
 
+        @Option(
+                names = "--own-keys",
+                paramLabel = "KEYS",
+                description = "Keys, such as 'order-*', that only the tokens which list them may use up or close.")
+        List<String> ownKeys = new ArrayList<>();
+
         Scope toScope() {
-            return new Scope(typesIn(appends), typesIn(reads), rate);
+            return new Scope(typesIn(appends), typesIn(reads), rate, typesIn(ownKeys));
         }
 
         private static TypeSet typesIn(@Nullable List<String> lists) {
@@ -144,6 +151,7 @@ public final class TokenCommand {
         if (!scope.appends().isAll()) scope.appends().patterns().forEach(json.putArray("appendTypes")::add);
         if (!scope.reads().isAll()) scope.reads().patterns().forEach(json.putArray("readTypes")::add);
         if (scope.rate() != Scope.ANY_RATE) json.put("rate", scope.rate());
+        if (!scope.ownKeys().equals(TypeSet.NONE)) scope.ownKeys().patterns().forEach(json.putArray("ownKeys")::add);
         return json;
     }
 }

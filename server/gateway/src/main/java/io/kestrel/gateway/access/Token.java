@@ -61,7 +61,8 @@ public record Token(String name, Grant grant, String sha256, Scope scope) {
         return lesser.within(new Scope(
                 lesser.grant.compareTo(Grant.APPEND) < 0 ? TypeSet.ALL : both.appends(),
                 lesser.grant == Grant.METRICS ? TypeSet.ALL : both.reads(),
-                both.rate()));
+                both.rate(),
+                both.ownKeys()));
     }
 
     public static Optional<Token> parse(String line) {

@@ -22,6 +22,9 @@ public final class TokenState {
     private final Scope scope;
     private final boolean limitsTypes;
     private final @Nullable RequestRate rate;
+    /** The own keys of all tokens, this one included. */
+    private volatile TypeSet reservedKeys = TypeSet.NONE;
+
     private volatile String name;
     private volatile @Nullable Grant grant;
 
@@ -61,6 +64,20 @@ public final class TokenState {
 
     public boolean limitsTypes() {
         return limitsTypes;
+    }
+
+    void reserve(TypeSet keys) {
+        reservedKeys = keys;
+    }
+
+    public boolean mayMeetOthersKeys() {
+        return !reservedKeys.patterns().isEmpty() && !grants(Grant.ADMIN);
+    }
+
+    public boolean isAnothersKey(String key) {
+        return mayMeetOthersKeys()
+                && reservedKeys.contains(key)
+                && !scope.ownKeys().contains(key);
     }
 
     public boolean trySpendRequest() {

@@ -72,6 +72,10 @@ public final class Tokens {
                 byHash.get(hash) instanceof Token line && line.scope().equals(token.scope()) ? line : null));
         earlier.values().removeIf(TokenState::isRevoked);
         byHash.forEach((hash, token) -> passes.put(hash, earlier.getOrDefault(hash, TokenState.of(token))));
+        TypeSet reserved = TypeSet.of(tokens.stream()
+                .flatMap(token -> token.scope().ownKeys().patterns().stream())
+                .toList());
+        passes.values().forEach(token -> token.reserve(reserved));
         passesByHash = passes;
         entries = passes.entrySet().stream()
                 .map(token -> new Entry(HexFormat.of().parseHex(token.getKey()), token.getValue()))

@@ -246,7 +246,7 @@ public final class AdmissionControl {
     /** Throws only if the token's scope forbids the group, which the store then never sees. */
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
         permit.token().spendOnGroupOf(group.members());
-        return permit.token().limitsTypes()
+        return permit.token().limitsTypes() || permit.token().mayMeetOthersKeys()
                 ? new ScopedStore(this, permit, caller).append(group)
                 : append(group, caller);
     }

@@ -29,22 +29,24 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends and looks keys up for a token that is limited to some types. Keys are global, so only the store's answer shows whose key
+ * Appends and looks keys up for a token that is limited to some types, or kept from some keys. Keys are global, so only the store's answer shows whose key
  * one is. No method blocks.
  */
 record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
     /** As {@link AdmissionControl#append}. It throws only before the store has the group. */
     CompletableFuture<List<AppendResult>> append(FlatGroup group) {
         ScopeCheck.require(permit, group);
-        if (group.isAbandon(0)) return abandon(group);
-        if (permit.readsEverything()) return admission.append(group, caller);
-        if (!group.hasReceipts()) return commit(group);
-        return requireConsumersOf(group)
-                .handle((_, failure) -> failure == null
-                        ? commit(group)
+        Supplier<CompletableFuture<List<AppendResult>>> passOn =
+                () -> group.isAbandon(0) ? abandon(group) : commit(group);
+        CompletableFuture<Void> checked = requireKeysOf(group);
+        if (!permit.readsEverything() && group.hasReceipts())
+            checked = checked.thenCompose(_ -> requireConsumersOf(group));
+        return checked.handle((_, failure) -> failure == null
+                        ? passOn.get()
                         : CompletableFuture.completedFuture(Collections.nCopies(group.members(), notApplied(failure))))
                 .thenCompose(Function.identity());
     }
@@ -93,6 +95,23 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
 
     InvalidRequestException foreignConsumer() {
         return permit.forbid("consumer", "could deliver a type that this token does not read");
+    }
+
+    /** Another's key passes once it has been used, since nothing can then change it. So a resend is answered, whatever its token. */
+    private CompletableFuture<Void> requireKeysOf(FlatGroup group) {
+        CompletableFuture<Void> checked = done();
+        for (int member = 0; member < group.members() && permit.token().mayMeetOthersKeys(); member++) {
+            String key = group.text(group.key(member));
+            if (!permit.token().isAnothersKey(key)) continue;
+            checked = checked.thenCompose(_ -> admission.store().lookUp(key, Consistency.FRESH, caller))
+                    .thenAccept(found -> {
+                        if (found.committed() == null && found.declined() == null)
+                            throw permit.forbid(
+                                    "key",
+                                    "is reserved for other tokens; use another, or give this token the same --own-keys");
+                    });
+        }
+        return checked;
     }
 
     private CompletableFuture<Void> requireConsumersOf(FlatGroup group) {
