@@ -16,6 +16,10 @@ and HTTP answers close their connections. An answer that could never fit says so
 At first every HTTP answer closed its connection then. Callers that connect until they are refused never were, so only
 refusals do.
 
+The test then failed once in CI. Pages that are being read can take half of what is free, and with it the room of the
+last connections. With that forced, it failed 30 times of 30. So each token has a sixty-fourth of the account for spare
+connections, whose room does not depend on how many others it has.
+
 **Test.** Both tests of `IdleConnectionsTest` failed without the fix.
 
 **Cost.** One token can hold more of the account, since it has three groups. A node takes a few percent fewer

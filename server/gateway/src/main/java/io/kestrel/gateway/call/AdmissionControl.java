@@ -81,6 +81,7 @@ public final class AdmissionControl {
     private volatile boolean closing;
 
     private record Groups(
+            MemoryAccount.Group spare,
             MemoryAccount.Group connections,
             MemoryAccount.Group requests,
             MemoryAccount.Group streams,
@@ -138,6 +139,15 @@ public final class AdmissionControl {
         return () -> room.roomBytes() < memory.totalBytes() / LAST_PART || connections.areFewLeftFor(token);
     }
 
+    /** Room for one of a few more connections. Pages and requests come and go, and may for a moment have taken the room of the last ones. */
+    @Nullable
+    Charge trySpare(TokenState token, long bytes) {
+        MemoryAccount.Group spare = groupsOf(token).spare;
+        return spare.heldBytes() < memory.totalBytes() / LAST_PART
+                ? spare.newShare().tryCharge(bytes)
+                : null;
+    }
+
     /** For a call that keeps its connection for as long as it likes. */
     void requireRoomToStay(TokenState token) {
         if (shortageOf(token).getAsBoolean()) throw overloaded();
@@ -149,7 +159,11 @@ public final class AdmissionControl {
 
     private Groups newGroups(boolean writes) {
         return new Groups(
-                memory.newGroup(false), memory.newGroup(writes), memory.newGroup(false), buffers.newGroup(false));
+                memory.newGroup(false),
+                memory.newGroup(false),
+                memory.newGroup(writes),
+                memory.newGroup(false),
+                buffers.newGroup(false));
     }
 
     /** Runs {@code work} on a virtual thread, unless that thread waits too long for its start. */

@@ -147,10 +147,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private boolean tryHandTo(TokenState token, Shares itsShares) {
-        Charge room = itsShares.connections().open();
-        if (token.isRevoked()
-                || !room.tryGrow(CONNECTION_BYTES + (records == null ? 0 : TLS_BYTES))
-                || !admission.connections().tryOpen(token)) {
+        long bytes = CONNECTION_BYTES + (records == null ? 0L : TLS_BYTES);
+        Charge room = itsShares.connections().tryCharge(bytes);
+        if (room == null) room = admission.trySpare(token, bytes);
+        if (room == null) return false;
+        if (token.isRevoked() || !admission.connections().tryOpen(token)) {
             room.release();
             return false;
         }
