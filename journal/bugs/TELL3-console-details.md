@@ -10,6 +10,9 @@ or errors. In a narrow window the cards of `top` had no labels.
 
 **Fix.** The list is also read every six seconds, data and errors go through `visibly`, and the cards use `redraw`.
 
+At first that read was fresh, and failed if the leader had just died. `ConsoleTest` caught it, so the route takes
+`consistency=any`, as that of rules does.
+
 **Test.** The three tests of `ConsoleDetailsTest`, in Chromium, failed without the fix.
 
 **Cost.** One call in six seconds for each consumer with parked messages.

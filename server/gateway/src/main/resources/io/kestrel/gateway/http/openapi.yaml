@@ -337,7 +337,9 @@ paths:
     get:
       operationId: listParked
       summary: The oldest thousand parked messages after a position
-      parameters: [{name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}]
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}
+        - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
       responses:
         "200":
           description: Each has the positions of its first and last events.

@@ -19,7 +19,7 @@ export function startConsumers(latestStatus) {
     element("table", {}, element("thead", {}, headings), rows));
   byId("rules-card").after(card);
 
-  // The status has them, and unlike a listing it needs no leader.
+  // The status has them, and unlike a listing of consumers it needs no leader.
   repeat(2000, async () => {
     const status = latestStatus();
     const consumers = status?.details.consumers;
@@ -30,12 +30,12 @@ export function startConsumers(latestStatus) {
   });
 }
 
-/** This needs a leader, so the last list stays on show through an election. */
+/** This may lag, so that it does not fail if the leader has just gone. */
 async function listParked({ name, position, parked }) {
   const state = `${position} ${parked} ${Math.floor(Date.now() / LIST_AGAIN_MILLIS)}`;
   if (!parked) return listed.delete(name);
   if (listed.get(name)?.state === state) return;
-  const found = await call(`v1/consumers/${encodeURIComponent(name)}/parked`).catch(() => null);
+  const found = await call(`v1/consumers/${encodeURIComponent(name)}/parked?consistency=any`).catch(() => null);
   if (found) listed.set(name, { state, oldest: found.parked.slice(0, PARKED_SHOWN) });
 }
 
