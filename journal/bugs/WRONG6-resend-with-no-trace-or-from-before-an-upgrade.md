@@ -14,6 +14,9 @@ That needs no bound on age, which a search among old batches would. A memtable's
 through them for each append would have stalled an upgrade under load, so `KeysInOrder` sorts those of the two old
 families as they come.
 
+A check of that fix found that in format 4 a resend with no trace still missed a traced first attempt
+(`umadb-resend-during-an-upgrade-is-stored-twice`). The untraced key is looked up there too.
+
 **Test.** `UmaDbTest.anUnconditionalAppendFromBeforeFormatFourIsKnownUnderAnotherTrace` was an expected failure.
 `onlyOneOfTwoAttemptsNeedHaveATrace` was written with the fix. `RandomTraffic` checks the listing.
 

@@ -103,6 +103,15 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
+    void duringAnUpgradeAResendWithNoTraceFindsATracedAppend() {
+        Uma.Event sale = sold().build();
+        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
+        long first = append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "1")));
+
+        assertThat(append(Uma.AppendRequest.newBuilder().addEvents(sale))).isEqualTo(first);
+    }
+
+    @Test
     void anUnconditionalAppendFromBeforeFormatFourIsKnownUnderAnotherTrace() {
         Uma.Event sale = sold().build();
         store.entryFormat = EntryFormat.COMPRESSED_SEGMENTS;

@@ -279,7 +279,7 @@ public final class Call {
         return admission.store().keys(family, start, limit, consistency, caller).join();
     }
 
-    /** For a key that {@link #keys} has found, and of which the caller will be told nothing. */
+    /** After {@link #keys}, for a key of which the caller will be told nothing. */
     KeyLookup lookUpBeyondScope(String key) {
         return admission.store().lookUp(key, Consistency.ANY, caller).join();
     }

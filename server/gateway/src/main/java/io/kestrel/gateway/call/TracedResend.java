@@ -61,10 +61,11 @@ public final class TracedResend {
         if (format >= EntryFormat.EXTENDED_RECORDS && upgradeSeenNanos.isEmpty())
             upgradeSeenNanos = OptionalLong.of(System.nanoTime());
         boolean isUntracedInFour = isPossible(append.events) && !append.onlyConditional;
-        if (format < (isUntracedInFour ? EntryFormat.CHAINED_ENTRIES : EntryFormat.EXTENDED_RECORDS))
-            return append.ofWholeRequest;
-        return Objects.requireNonNull(
+        boolean keepsEarlierKey =
+                format < (isUntracedInFour ? EntryFormat.CHAINED_ENTRIES : EntryFormat.EXTENDED_RECORDS);
+        String untraced = Objects.requireNonNull(
                 ResendKey.of("untraced", () -> untraced(append.events, append.rest.get()), append.events));
+        return keepsEarlierKey && !isSettled(call, untraced) ? append.ofWholeRequest : untraced;
     }
 
     /** The whole request's key begins with its protocol and its first UUID, whatever the trace. */
