@@ -41,7 +41,7 @@ record Export(
         try {
             printAll();
         } catch (RuntimeException failure) {
-            output.jsonLines(new StringBuilder("{\"exportFailed\":true}\n"));
+            output.jsonLines("{\"exportFailed\":true}\n");
             throw failure;
         }
     }
