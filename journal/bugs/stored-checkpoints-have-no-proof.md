@@ -13,7 +13,8 @@ A view stores the position beside the term. An instance of `d09e3105` moves only
 position could prove a deposed leader's entries.
 
 The last fix rests on the order of two calls in Axon's `ReplayToken`. If that changes, the tests of resets fail. Nothing
-else tells a reset from a segment that carries on.
+else tells a reset from a segment that carries on. The new token remembers the question, since of a merged old one only
+half is asked about. So a segment that was not reset goes unchecked beside one that was.
 
 **Tests.** `ViewHistoryTest.soDoesOneWhoseLastSaleNoDiskProvesCommitted`, whose other cases again do not wait for the
 survivors. `EngineTest`: `aTokenCrossesAVouchThatKept…`, `aResetWorksIfTheRestoredBackupIsOlder…` and

@@ -35,7 +35,7 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     private final transient @Nullable Map<UUID, KestrelTrackingToken> furthest;
 
     /** Only a replay asks whether a new token covers the old one, and it asks that first. */
-    private transient volatile boolean isReplayedUpTo;
+    private transient volatile boolean isInAReplay;
 
     public KestrelTrackingToken(UUID history, long globalIndex) {
         this(history, globalIndex, null, null, null);
@@ -98,13 +98,13 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
                 || Math.min(getGlobalIndex(), token.getGlobalIndex()) <= 0
                 || (ancestry == null && token.ancestry == null)) return super.covers(other);
         if (placeOf(token).orElse(null) instanceof Long theirs) {
-            token.isReplayedUpTo = true;
+            isInAReplay = true;
             return getGlobalIndex() >= theirs;
         }
         if (token.placeOf(this).orElse(null) instanceof Long own) {
             // Axon shows the engine no token while any segment is at its start, so this is the only check of the
             // others.
-            if (!isReplayedUpTo) Objects.requireNonNull(token.ancestry).requireValid(this, token.history);
+            if (!token.isInAReplay) Objects.requireNonNull(token.ancestry).requireValid(this, token.history);
             return own >= token.getGlobalIndex();
         }
         throw new EventStoreException(

@@ -50,6 +50,7 @@ import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
 import org.axonframework.messaging.eventhandling.SimpleEventBus;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.MergedTrackingToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.ReplayToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.WrappedToken;
@@ -302,6 +303,9 @@ class EngineTest {
             for (TrackingToken seen : List.of(streamed, latest)) {
                 assertThat(replaysAfterAReset(restored, stored(seen), 3)).containsExactly(true, false, false);
             }
+            TrackingToken merged =
+                    new MergedTrackingToken(stored(tokensOf(engine, 3).getLast()), stored(latest));
+            assertThat(replaysAfterAReset(restored, merged, 3)).containsExactly(true, false, false);
             assertStreamIsRefused(restored, stored(tokensOf(engine, 1).getFirst()));
         }
     }
@@ -319,13 +323,13 @@ class EngineTest {
 
             assertThat(next.message().type().name()).isEqualTo("New");
             TrackingToken own = Objects.requireNonNull(next.getResource(TrackingToken.RESOURCE_KEY));
+            // It asks only this of a segment's token while another segment has none.
+            assertThatThrownBy(() -> old.getLast().covers(own)).hasMessageContaining("After a restore");
             assertThat(own.covers(old.getFirst())).isTrue();
             assertThat(old.getFirst().covers(own)).isFalse();
             assertStreamIsRefused(restored, old.getLast());
             assertStreamIsRefused(restored, old.getFirst().lowerBound(old.getLast()));
             assertStreamIsRefused(restored, own.lowerBound(old.getLast()));
-            // It asks only this of a segment's token while another segment has none.
-            assertThatThrownBy(() -> old.getLast().covers(own)).hasMessageContaining("After a restore");
             // Axon opens its stream again for a segment that it claims later only if the bound differs.
             assertThat(old.getFirst().lowerBound(old.getLast())).isNotEqualTo(old.getFirst());
         }
