@@ -121,12 +121,8 @@ export class Kestrel {
       notAfterMillis: encode.notAfter(options.notAfter),
       followUp: encode.followUp(options.followUp),
     };
-    const { pin } = this.#cluster;
-    const queries = encode.listOf(condition).map(({ query }) => query);
-    const given = queries.map((query, index) => pin.given(query, request.condition[index]!.after, options.history));
-    const result = await append(this.#cluster, request, this.#deadline(options), given);
-    if (result.kind === "committed") for (const query of queries) pin.handOut(query, result.last);
-    return result;
+    const given = request.condition.map(({ after }) => ({ position: after, history: options.history?.toLowerCase() }));
+    return append(this.#cluster, request, this.#deadline(options), given);
   }
 
   /**
@@ -172,20 +168,20 @@ export class Kestrel {
   /** Every match, as of one head. For more than fits in memory, use `scan`. */
   async read(query: model.Query, options: model.ReadOptions = {}): Promise<model.ReadResult> {
     const selection = encode.selection(query, encode.checkFields("options", options, READ));
-    const { head, matches } = await this.#read(query, selection, options);
+    const { head, matches } = await this.#read(selection, options);
     return { events: matches[0]!.events.map(decode.event), head: Number(head), truncated: matches[0]!.truncated };
   }
 
   async count(query: model.Query, options: model.CountOptions = {}): Promise<{ count: number; head: number }> {
     const selection = encode.counting(encode.selection(query, encode.checkFields("options", options, COUNT)));
-    const { head, matches } = await this.#read(query, selection, options);
+    const { head, matches } = await this.#read(selection, options);
     return { count: Number(matches[0]!.count), head: Number(head) };
   }
 
   /** The sum of the amounts that the matches give the query's one tag. It may be too large for a number. */
   async sum(query: model.Query, options: model.CountOptions = {}): Promise<{ sum: bigint; head: number }> {
     const selection = encode.summing(encode.selection(query, encode.checkFields("options", options, COUNT)));
-    const { head, matches } = await this.#read(query, selection, options);
+    const { head, matches } = await this.#read(selection, options);
     return { sum: BigInt(matches[0]!.sum), head: Number(head) };
   }
 
@@ -242,11 +238,9 @@ export class Kestrel {
     this.#cluster.close();
   }
 
-  async #read(query: model.Query, selection: Selection, options: model.ConsistencyOptions) {
+  #read(selection: Selection, options: model.ConsistencyOptions) {
     const given = this.#given(selection.after, options);
-    const result = await read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options), given);
-    this.#cluster.pin.handOut(query, result.head);
-    return result;
+    return read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options), given);
   }
 
   #given(after: bigint, options: model.ConsistencyOptions): Given[] {

@@ -1,10 +1,7 @@
 import { InvalidError } from "./errors.js";
 import { Ancestor_Followers, type Ancestor, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 
-/** Of one query. A caller goes on from a recent one. */
-const MOST_REMEMBERED = 10_000;
-
-/** A position in a call, and its history if the caller has named that or the client knows it. */
+/** A position in a call, and its history if the caller has named that. */
 export interface Given {
   position: bigint;
   history?: string;
@@ -27,8 +24,6 @@ export class Pin {
    * out the same number since says nothing about where the caller has it from.
    */
   #origin?: string;
-  /** The history of each position that was handed out for, or passed with, this very query object. */
-  readonly #remembered = new WeakMap<object, Map<bigint, string>>();
   /** Set for good once the client has crossed a fork that only readers may cross. */
   #afterALoss?: string;
 
@@ -71,25 +66,8 @@ export class Pin {
     return this.#origin ?? this.history;
   }
 
-  /** A number cannot say where a caller has it from, so the query that it was the answer to remembers that. */
-  handOut(query: object, position: number | bigint): void {
-    this.#remember(query, BigInt(position), this.history!);
-  }
-
-  /** @param named the history that the caller gives for it */
-  given(query: object, position: bigint, named: string | undefined): Given {
-    return { position, history: named?.toLowerCase() ?? this.#remember(query, position, this.historyOfACall) };
-  }
-
-  /** The first word holds, so a stored position that was refused does not pass once the log has reached that number. */
-  #remember(query: object, position: bigint, history: string | undefined): string | undefined {
-    const mayBeOutdated = this.#origin !== undefined || (this.#wasGiven && this.lastSeen === 0n);
-    if (!mayBeOutdated || history === undefined) return undefined;
-    const known = this.#remembered.get(query) ?? new Map<bigint, string>();
-    this.#remembered.set(query, known);
-    if (!known.has(position)) known.set(position, history);
-    if (known.size > MOST_REMEMBERED) known.delete(known.keys().next().value!);
-    return known.get(position);
+  given(_query: object, position: bigint, history: string | undefined): Given {
+    return { position, history };
   }
 
   /** As `admitReader`, for anything but a subscription. */

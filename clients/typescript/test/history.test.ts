@@ -142,23 +142,15 @@ test("a client that was idle until after a vouch takes positions of the new hist
   assert.equal(pin.historyOfACall, NEW);
 });
 
-test("a client that was given an earlier history takes back its own positions", async (t) => {
+test("a client that was given an earlier history takes back its own positions if their history is named", async (t) => {
   const script = { read: [{ head: 5n, matches: [{}] }], append: [committed], subscribe: [[{ through: 6n }, HANG]] };
   const { kestrel, status } = await scripted(t, script, { history: HISTORY });
   Object.assign(status, forked(2n, EVERYONE));
-  const [query, other] = [{ tags: ["seat:A1"] }, { tags: ["seat:A2"] }];
-  assert.equal((await kestrel.append(sale, { condition: { query: other, after: 5 } })).kind, "invalid");
-
-  const { head } = await kestrel.read(query);
-  assert.equal((await kestrel.append(sale, { condition: { query, after: head } })).kind, "committed");
-  assert.equal((await kestrel.append(sale, { condition: { query, after: 6 } })).kind, "committed");
-  await assert.rejects(kestrel.subscribeInBatches(query, { after: head }).next(), stopped);
-  assert.equal((await kestrel.append(sale, { condition: { query: [], after: 4 }, history: NEW })).kind, "committed");
-
-  assert.equal((await kestrel.append(sale, { condition: { query, after: 4 } })).kind, "invalid");
-  await assert.rejects(kestrel.read(query, { after: head, history: HISTORY }), stopped);
-  await kestrel.read(other);
-  assert.equal((await kestrel.append(sale, { condition: { query: other, after: 5 } })).kind, "invalid");
+  const { head } = await kestrel.read([]);
+  const condition = { query: [], after: head };
+  assert.equal((await kestrel.append(sale, { condition, history: kestrel.history })).kind, "committed");
+  assert.equal((await kestrel.append(sale, { condition })).kind, "invalid");
+  await assert.rejects(kestrel.read([], { after: head, history: HISTORY }), stopped);
 });
 
 test("a call that names the history of a stored position is judged on any client", async (t) => {

@@ -175,7 +175,10 @@ final class ClusterRoute extends Route implements Store {
         see(reach, call.answerTerm);
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
         else if (!call.internal) limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
-        if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
+        if (call.kind == Call.Kind.APPEND) {
+            appendAnsweredTick = loop.ticks();
+            tagOrder.onAppendAnswered();
+        }
         retries(call.kind).succeeded();
     }
 

@@ -48,7 +48,8 @@ final class TagOrder {
         /** Returns whether it now waits for a predecessor to be sent again, and so needs no turn of its own among the retries. */
         boolean onAttemptFailed() {
             underWay = false;
-            held = links.stream().anyMatch(link -> link.before != null && !link.before.place.underWay);
+            held = !cannotBeKept()
+                    && links.stream().anyMatch(link -> link.before != null && !link.before.place.underWay);
             return held;
         }
 
@@ -101,8 +102,11 @@ final class TagOrder {
     private final Queue<Place> woken = new ArrayDeque<>();
     private long nextNumber = new SecureRandom().nextLong();
 
-    /** Until the cluster says that it keeps an order, an append waits here for the answers to its predecessors. */
+    /** Until this is known, an append waits here for the answers to its predecessors. */
     private boolean leaderKeepsIt;
+
+    /** A cluster that answers an append and has not said so writes an earlier entry format. There appends go in any order. */
+    private boolean hasAnswered;
 
     TagOrder(Route route) {
         this.route = route;
@@ -110,6 +114,15 @@ final class TagOrder {
 
     void setLeaderKeepsIt(boolean keeps) {
         leaderKeepsIt = keeps;
+        hasAnswered = false;
+    }
+
+    void onAppendAnswered() {
+        hasAnswered = true;
+    }
+
+    private boolean cannotBeKept() {
+        return hasAnswered && !leaderKeepsIt;
     }
 
     void enter(AppendCall call) {
@@ -133,6 +146,11 @@ final class TagOrder {
         if (place == null) return false;
         Set<Long> predecessors = new LinkedHashSet<>();
         place.held = false;
+        if (cannotBeKept()) {
+            call.order = null;
+            place.wakeSuccessors(false);
+            return false;
+        }
         for (Link link : place.links) {
             if (link.before == null) continue;
             predecessors.add(link.before.place.number);
