@@ -22,8 +22,12 @@ connections, whose room does not depend on how many others it has.
 
 **Test.** Both tests of `IdleConnectionsTest` failed without the fix.
 
-**Cost.** One token can hold more of the account, since it has three groups. A node takes a few percent fewer
+**Cost.** One token can hold more of the account, since it has three groups. A node takes fewer
 subscribers that each have a connection.
 
 **Still open.** [HTTP reads on a returned voter](http-reads-starve-on-a-returned-voter.md) were not looked into. Idle
 gRPC connections can still reach the limit on connections.
+
+An independent check counted 329 subscribers on a small replica, where the guide said 450. It also found that about 500
+idle HTTP connections still keep every new one out, as on `d09e3105` (`gate-idle-connections-get-appends-refused`).
+Closing after every answer had prevented that. The fix to try is to close the longest idle connection for a new one.
