@@ -76,7 +76,7 @@ export class Consumers {
     await this.#ask(
       method.put,
       { ...options, name, query: encode.query(query), after, key: encode.newKey() },
-      { positions: [this.cluster.pin.given(query, after, undefined)] },
+      { positions: [{ position: after }] },
     );
   }
 

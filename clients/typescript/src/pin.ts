@@ -66,10 +66,6 @@ export class Pin {
     return this.#origin ?? this.history;
   }
 
-  given(_query: object, position: bigint, history: string | undefined): Given {
-    return { position, history };
-  }
-
   /** As `admitReader`, for anything but a subscription. */
   admitCall(madeIn: string | undefined, positions: readonly Given[]): void {
     if (this.#afterALoss) throw new InvalidError("OTHER_HISTORY", "history", this.#afterALoss);

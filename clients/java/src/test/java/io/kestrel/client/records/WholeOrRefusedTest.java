@@ -214,6 +214,7 @@ class WholeOrRefusedTest {
         record Sold(Cents price) {}
         record Paid(String card) {
             @Override
+            @SuppressWarnings("UnusedMethod") // Jackson calls it.
             public String card() {
                 return card.substring(card.length() - 4);
             }
