@@ -5,45 +5,92 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 
 ## Since `d09e3105`
 
+- [A scoped token learnt tags and balances of other types](bugs/CRASH5-scoped-token-learns-other-types.md)
+- [Revoking a token did not end its access](bugs/CRASH6-revoking-did-not-end-access.md)
+- [The audit log showed another call than was made](bugs/CRASH7-audit-log-showed-another-call.md)
+- [`token add` in the wrong folder locked everyone out](bugs/CRASH8-token-add-in-the-wrong-folder.md)
+- [HANG1. A follower with a full disk did not vote](bugs/HANG1-full-follower-cannot-vote.md)
+- [HANG1. A voter with a long fork and little room never healed](bugs/HANG1-long-fork-on-a-full-disk.md)
+- [HANG2. One flipped bit kept a voter down, or stopped the cluster or its follow-ups](bugs/HANG2-one-flipped-bit.md)
 - [HANG3. A base that crashed in a vouch never returned](bugs/HANG3-base-alone-in-its-history.md)
+- [HANG3. A voter was left between two sibling histories](bugs/HANG3-sibling-histories.md)
+- [HANG3. A voter that was silent during an accepted loss stopped](bugs/HANG3-silent-during-an-accepted-loss.md)
+- [Two nodes that were never ready](bugs/HANG7-nodes-that-are-never-ready.md)
+- [Connections that a firewall forgot paused commits](bugs/HANG8-forgotten-connections-pause-commits.md)
+- [HANG8. Some sick leaders keep their office (open)](bugs/HANG8-sick-leaders-stay.md)
+- [Idle connections got calls refused](bugs/HANG9-idle-connections-get-calls-refused.md)
 - [LOSS1. A true vouch beside a working leader cut an acknowledged sale](bugs/LOSS1-vouch-beside-a-leader.md)
 - [LOSS10. After a rollback, the evidence was ignored](bugs/LOSS10-evidence-of-a-rollback-is-ignored.md)
 - [LOSS11. A founder that had forked went on serving its fork](bugs/LOSS11-forked-founder-serves-its-fork.md)
 - [LOSS13. The last quarter of a second](bugs/LOSS13-the-last-quarter-second.md)
 - [LOSS2. A start erased the seal that proved its disk old](bugs/LOSS2-a-start-erases-the-seal.md)
 - [LOSS5. A promotion gave up sales that it could keep](bugs/LOSS5-promotion-gives-up-intact-sales.md)
+- [Five more ways in which a promotion, a repair or a check went wrong](bugs/LOSS5-what-was-left.md)
 - [Export, salvage and import dropped rules, closed keys and consumers](bugs/LOSS6-export-drops-records.md)
 - [Salvage missed intact sales, and said nothing](bugs/LOSS7-salvage-misses-intact-sales.md)
 - [LOSS8. The archive was 12 to 25 seconds behind while the bucket took every upload](bugs/LOSS8-deletes-hold-the-archive-back.md)
+- [`top` miscounted calls](bugs/TELL1-top-miscounted-calls.md)
+- [Trouble showed as health](bugs/TELL1-trouble-shows-as-health.md)
+- [The console showed an old error, hid characters and lost labels](bugs/TELL3-console-details.md)
+- [A promoted cluster sold before a lost rule could be set again](bugs/WRONG1-promotion-sells-before-the-rules.md)
 - [WRONG1. The restore runbook founded two clusters, and sold before the rules were back](bugs/WRONG1-restore-founds-two-clusters.md)
+- [A token with a read scope could not repeat a decision](bugs/WRONG13-scoped-token-cannot-repeat-a-decision.md)
+- [`explain` was a second judge](bugs/WRONG14-explain-was-a-second-judge.md)
+- [The OpenAPI file put `sum` on the consumer](bugs/WRONG15-openapi-put-sum-on-the-consumer.md)
+- [A resend was stored twice if it lacked the trace, or began before an upgrade](bugs/WRONG6-resend-with-no-trace-or-from-before-an-upgrade.md)
+- [The box office paid for a booking that a vouch had lost](bugs/append-follows-its-client-into-another-history.md)
+- [Java's asynchronous appends on one tag committed out of order](bugs/appends-on-one-tag-commit-out-of-order.md)
+- [Axon committed a processor's token although its handler's event was rejected](bugs/axon-commits-its-token-before-its-events.md)
 - [Through Axon, events that were never stored were confirmed](bugs/axon-confirms-what-was-not-stored.md)
 - [A segment that Axon claimed later carried on beyond the fork](bugs/axon-late-segment-passes-the-fork.md)
 - [A position with no history passes for one of the present (open)](bugs/bare-position-of-a-lost-history.md)
 - [`BoxOffice` refused every earlier booking after a true vouch](bugs/box-office-refuses-bookings-after-a-vouch.md)
 - [A changed term in a copied segment spread, before format 4](bugs/changed-term-in-a-copied-segment-spreads.md)
 - [A checkpoint was skipped if other work on the folder was under way](bugs/checkpoint-is-skipped-behind-other-work.md)
+- [Clients gave up a large message on a slow link](bugs/clients-give-up-a-large-message.md)
+- [A step of the clocks during a reboot was believed, and a confirmation could be forgotten](bugs/clock-step-during-a-reboot.md)
+- [Three more ways in which a wrong time was believed](bugs/clocks-trust-the-wrong-witness.md)
+- [Four ways in which a command misread its settings or its folder](bugs/commands-misread-their-settings.md)
 - [WRONG8. One voter's wrong index sold a seat twice](bugs/commits-rested-on-one-index.md)
 - [Three recipes of the consumers' guide lost work (LOSS9, LOSS4, WRONG7)](bugs/consumer-guide-loses-work.md)
+- [A consumer stood still for good (HANG4)](bugs/consumer-stands-still.md)
 - [Idle consumers' queries killed small nodes (CRASH3)](bugs/consumers-queries-fill-the-heap.md)
 - [HANG5. Costly work never ended while others appended](bugs/costly-work-never-catches-the-window.md)
+- [A decision that was Declined for its receipt committed later](bugs/decision-declined-for-its-receipt-commits-later.md)
 - [WRONG5. Batches without events ran the log's time ahead](bugs/declines-run-the-logs-time-ahead.md)
+- [A voter whose active segment was deleted went on acknowledging](bugs/deleted-active-segment-goes-on-acknowledging.md)
 - [A node of `2f8ca06c` took vouches and changes of voters without their guards](bugs/earlier-release-takes-calls-without-their-guards.md)
 - [A seal of an earlier release let an outgrown disk lead alone](bugs/earlier-seal-elects-an-outgrown-disk.md)
 - [An early `member adopt` blessed every later snapshot](bugs/early-adoption-blesses-later-snapshots.md)
+- [A failed export passed for a whole one](bugs/failed-export-passes-for-whole.md)
 - [After a false vouch, a client's old `after` sold a seat twice](bugs/false-vouch-lets-an-old-after-pass.md)
 - [Turning the archive on without seals waited for ever](bugs/first-start-with-an-archive-waits.md)
 - [CRASH1 and CRASH3. One follow-up under many rules killed every leader, for good](bugs/follow-ups-under-rules-kill-every-leader.md)
+- [A few garbled answers ended a copy from a sound archive](bugs/garbled-answers-get-too-few-tries.md)
+- [A getter that converts changed the stored value](bugs/getter-changes-the-stored-value.md)
 - [After a true vouch, a client with `history` refused its own positions](bugs/given-history-refuses-its-own-positions.md)
+- [A plain gRPC subscription on a node with no leader went on reporting progress](bugs/grpc-subscription-on-a-cut-off-node-looks-alive.md)
 - [The guide's checkout sold a seat twice](bugs/guides-checkout-sells-a-seat-twice.md)
+- [A restore among imported events issued tickets twice](bugs/import-parts-a-ticket-from-its-acknowledgement.md)
+- [Java's consumer and admin calls waited too long (HANG6)](bugs/java-unary-calls-wait-too-long.md)
+- [A transactional method failed in a view if JPA was on the class path](bugs/jpa-refuses-a-views-transaction.md)
+- [A lagging voter gave a client too old a term](bugs/lagging-voter-gives-too-old-a-term.md)
 - [A late copy of a delete wiped the new consumer (LOSS9)](bugs/late-copy-of-a-consumer-call.md)
+- [A list with no id reached an unrelated cluster while its own voters were paused](bugs/list-with-no-id-reaches-an-unrelated-cluster.md)
 - [An address list with no id refused the only cluster there was](bugs/list-with-no-id-refuses-a-healthy-cluster.md)
 - [A lost checkpoint was refused at first, and accepted on a retry](bugs/lost-checkpoint-passes-on-a-retry.md)
+- [A listener bean that is null stopped a Spring application](bugs/null-listener-stops-the-application.md)
+- [A null position in Java stalled the appends beside it](bugs/null-position-stalls-other-calls.md)
+- [An older export of d09e3105 undid a newer one's rules](bugs/older-export-undoes-newer-rules.md)
 - [CRASH4. One writer froze everyone else's calls or holds](bugs/one-writer-holds-up-the-others.md)
+- [A database's only view stayed `LIVE` without its tables](bugs/only-view-is-not-built-again.md)
 - [One append's order keys killed leaders and small replicas (CRASH2)](bugs/order-keys-fill-the-heap.md)
 - [Any other event with a seat's tag stranded or freed that seat](bugs/other-events-strand-a-seat.md)
 - [A pause of four seconds sent new clients to a restore drill](bugs/pause-sends-new-clients-to-a-drill.md)
+- [`promote --through` dropped the last rule and closed key](bugs/promote-through-drops-the-last-records.md)
 - [A replica that missed a vouch kept a promoted cluster from being founded](bugs/promoted-replica-that-missed-a-vouch.md)
 - [Java's client stored a record in part](bugs/record-loses-a-collections-field.md)
+- [A record lost the private fields of a subclass that was declared as `List`](bugs/record-loses-a-subclasss-private-field.md)
 - [A record with a library's list or map was refused](bugs/record-with-a-librarys-list-is-refused.md)
 - [A reader of the Kafka relay dropped new sales after a restore](bugs/relay-reader-drops-sales-after-a-restore.md)
 - [The Kafka relay never finished a large append, and lost records beside a bad one](bugs/relay-sends-an-append-one-record-at-a-time.md)
@@ -53,15 +100,29 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [Restarted and new voters believed a step of the clocks](bugs/restarted-and-new-voters-believe-a-step.md)
 - [A restore lost the cluster's id, and no check said so](bugs/restore-loses-the-clusters-id.md)
 - [`rule check` passed a rule with a misspelt type](bugs/rule-check-passes-a-misspelt-type.md)
+- [Salvage overlooked what healing had set aside](bugs/salvage-overlooks-what-was-set-aside.md)
 - [The same consumer was refused at the next start (WRONG13)](bugs/same-consumer-is-refused.md)
 - [A second `unless`, `notAfter` or `followedBy` dropped the first](bugs/second-unless-drops-the-first.md)
 - [The example shop told a fan what was not so](bugs/shop-tells-a-fan-what-is-not-so.md)
+- [A small replica sometimes held two copies of a large entry, and died](bugs/small-replica-holds-two-copies.md)
+- [A snapshot from before a vouch found no seal at another path](bugs/snapshot-at-another-path-finds-no-seal.md)
 - [A sound reader got 422 just as its node became ready](bugs/sound-reader-gets-422-as-a-node-gets-ready.md)
 - [A Spring listener was acknowledged before it ran, or never ran](bugs/spring-listener-loses-its-work.md)
 - [LOSS4. A stale receipt closed the order's key for good](bugs/stale-receipt-closes-the-key.md)
 - [Standing tickets did not count towards a fan's six](bugs/standing-tickets-pass-six-a-fan.md)
+- [A true vouch stopped views, and Axon's reset went wrong (WRONG13, WRONG7)](bugs/stored-checkpoints-have-no-proof.md)
+- [A leader that was too small for a follow-up kept its office (CRASH1)](bugs/too-small-a-leader-keeps-a-follow-up.md)
 - [Over UmaDB's protocol and /dcb, a resend had another key, and two rivals had the same](bugs/traced-resend-has-another-key.md)
+- [TypeScript rounded a balance, called an oversized append unknown, and could not use TLS to an IP address](bugs/typescript-misreads-sizes-and-addresses.md)
+- [With an outdated `history`, TypeScript refused its own positions](bugs/typescript-refuses-its-own-positions.md)
+- [Messages that no handler saw were parked (WRONG9)](bugs/undelivered-messages-are-parked.md)
+- [An unreadable list of histories stopped all uploads](bugs/unreadable-lineage-stops-uploads.md)
+- [After an upgrade, an unrelated cluster's seal passed for a later history's](bugs/unrelated-seal-passes-for-a-later-history.md)
 - [A running view retired itself when its database went back](bugs/view-retires-itself-when-its-database-goes-back.md)
+- [Another view's handler could change a view's table (WRONG12)](bugs/views-fence-admits-other-views.md)
+- [A hung handler locked an SQLite file throughout an outage (HANG6)](bugs/views-watchdog-needs-the-cluster.md)
+- [A worker ran two messages of one key at once (WRONG10)](bugs/worker-runs-one-key-twice.md)
+- [Workers' processes died (CRASH9)](bugs/workers-die.md)
 
 ## From `2f8ca06c` to `d09e3105`
 

@@ -169,3 +169,24 @@ These changes were made against intermittent failures. A review that wrote none 
 | `P149` | Right for the documented rule. The fork point itself is held as before. |
 | The log's `SickDiskTest`; `ReadCostTest`, tags | Still looser, and not restored. They state what today's design reads, so only a change to the store can bring the old limits back. |
 | `FILTER_MISSES_KEYS`, `DIRECTORY_MISSES_TAGS` | Still grosser, and not restored: a subtler bug is sometimes missed by a short run. |
+
+## Since `d09e3105`
+
+Each verdict is that of a reader who did not write the change, unless it says otherwise.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `UnheardTest`, `WholeOrRefusedTest`, `test_histories.py`, `HistoryScenarios`, `BarePositionTest`, `CutOffSubscriptionTest`, `RejoinRulesTest` | More cases, and expected failures became demands | Stricter |
+| `FrontsTest.aFrontThatAgrees…` | After the leader shed part of its burst on starved cores, it resends what is refused as overloaded | **Looser, and not restored** |
+| `FrontsTest`, `DisputedIndexTest` | They had lost their assertions on the status | Mended |
+| `Groups.throughAFront` | A front's counts are compared, and no longer adopted | **Looser.** Its mend compares a computation with itself. |
+| The fault run's `recoversWithin` | It mends the bucket if any voter waits for it | **Looser, and not restored** |
+| `NewHistoryTest` | It forges its uncommitted sale, since a leader with no follower writes nothing | **Narrower** |
+| `EarlierReleasesTest` | It makes the archive's `.kestrel` first | It covers more, but needs the new manual step |
+| `RightDiskTest` | The assertion that there is no alarm became an expected failure | Weaker in form. It had pinned the bug. |
+| `ConnectionOwnerTest` | A revoked token's request stays open for 5 s, not 60 | Looser, as the fix demands. A new test bounds it. |
+| `DispatcherSimulation`; `P32` of `lab/blackbox` | The heap's bound goes by the largest share; an ended receipt leaves its key open | Relaxed with reason |
+| `PeerFuzzTest` | Moved to bundles | As strict, but it does not fuzz `CONFIRM_FINDINGS` |
+| The benchmarks and the shop | They use `inAnyOrder()` | They no longer exercise the client's default |
+| `ViewHistoryTest` | It kills the voters without waiting for the survivors again | Restored |
+| `IdleConnectionsTest`; `HistoryViewTest`; `DispatcherSimulation.feed` | A new test's floor fell from 250 to 200; a voter stops only for later events; it fires due timers | No verdict by name |

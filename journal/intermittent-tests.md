@@ -125,3 +125,19 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | `ShortTortureTest` | Ended by hand in its first round, at a load of 145. No verdict. |
 | `torture` with no bug, rate 100 | Passed with a faulty bucket and `failed_hand_over` (seed 587656565), and in `v7` with `follower_lags` (120460897) |
 | `BenchCommandTest`'s fleet | Passed once |
+
+## Full runs of CI
+
+| Commit | Machine | Outcome |
+|---|---|---|
+| `783d673c` | Quiet | Passed, in 22 minutes |
+| `783d673c` | CI's | **Failed:** [a small replica died](bugs/small-replica-holds-two-copies.md) |
+| `6591d2ad` | The host took up to 46% of its time | **Failed** five, in 35 minutes |
+
+Of those five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
+`ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).
+
+**`ShortTortureTest`, seed 130934803, is not fixed.** Nothing was sold for 3.3 s after calls to the leader began to be reset. It
+handed over after 1.04 s, as designed, and a change of rule committed after 1.43 s. Both other voters then had holes of up to
+1.25 s in which they answered nothing. That fits cores that the host took, which `StarvationMeter` cannot see, but it is not
+proved. This fault leaves little of the two seconds even on a quiet machine.
