@@ -71,12 +71,13 @@ async def grow(r):
         r.voters, spare.voters = spare.voters, None
         await r.healthy(calm=0.5)
     r.minority = (len(r.voters) - 1) // 2
-    for node in [n for n in r.voters if n.kestrel != r.kestrel]:
-        r.phase(f"{node} is upgraded")
-        await r.kill(node)
-        node.kestrel = r.kestrel
-        r.start(node)
-        await r.healthy(r.voters, calm=0.5)
+    for old, new in ((r.earlier, r.previous), (r.previous, r.kestrel)):
+        for node in [n for n in r.voters if n.kestrel == old]:
+            r.phase(f"{node} is upgraded")
+            await r.kill(node)
+            node.kestrel = new
+            r.start(node)
+            await r.healthy(r.voters, calm=0.5)
 
 
 async def accept_loss(r, survivor, emptied):

@@ -4,18 +4,18 @@ from asyncio import sleep
 from histories import until
 from schedules import COMPRESS, SMALL, schedule, strike
 
-HELD = ["--max-entry-format", "3"]  # the newest format of 2f8ca06c
+HELD = ["--max-entry-format", "4"]  # the newest format of d09e3105
 
 
 async def on_the_earlier_release(r):
     for node in r.all:
-        node.kestrel, node.flags = r.earlier, HELD
+        node.kestrel, node.flags = r.previous, HELD
 
 
 async def move(r, node, kestrel, flags):
     """A restart on another release. It may be a crash, a reboot, or a start that is itself killed."""
     how = r.rand.choice(["stopped", "stopped", "killed", "rebooted", "killed twice"])
-    r.phase(f"{node} is {how}, and goes {'back' if kestrel == r.earlier else 'forward'}")
+    r.phase(f"{node} is {how}, and goes {'back' if kestrel == r.previous else 'forward'}")
     await r.kill(node, how=signal.SIGTERM if how == "stopped" else signal.SIGKILL)
     how == "rebooted" and r.unseal(node)
     node.kestrel, node.flags = kestrel, flags
@@ -31,7 +31,7 @@ async def move(r, node, kestrel, flags):
 async def anchored(r):
     async def all_are():
         details = [(await n.status()).get("details", {}) for n in r.voters]
-        return all(d.get("entryFormat") == 4 and d.get("healing", {}).get("anchored") for d in details)
+        return all(d.get("entryFormat") == 5 and d.get("healing", {}).get("anchored") for d in details)
     await until(r, "the format moves, and the earlier log is anchored", all_are, 90)
 
 
@@ -39,9 +39,9 @@ async def anchored(r):
 async def U1(r):
     """A trial upgrade, the way back, and the upgrade for good. The leader is killed while the releases are mixed."""
     await r.back_up(r.voters[0])
-    for kestrel, flags in ((r.kestrel, HELD), (r.earlier, HELD), (r.kestrel, [])):
+    for kestrel, flags in ((r.kestrel, HELD), (r.previous, HELD), (r.kestrel, [])):
         order = r.rand.sample(r.voters, len(r.voters))
-        for node in order + r.replicas if kestrel == r.earlier else r.replicas + order:
+        for node in order + r.replicas if kestrel == r.previous else r.replicas + order:
             await move(r, node, kestrel, flags)
             if node in order[:-1]:
                 await r.command("member", "transfer-leader", r.rand.choice([node, order[-1]]).id, via=node)
@@ -74,7 +74,7 @@ async def U2(r):
         r.start(*r.all)
         await r.healthy()
     for node in new + r.replicas:
-        await move(r, node, r.earlier, HELD)
+        await move(r, node, r.previous, HELD)
     for node in r.replicas + r.voters:
         await move(r, node, r.kestrel, [])
     await anchored(r)
