@@ -9,3 +9,20 @@
 The guide's filter uses `sed`, since the same check saw `jq` 1.6 round a large `atMost`.
 
 **Test.** `SalvageTest.fromTheCopyThatAReadReplicaKeptOfThem`.
+
+## One that was killed, or split by hand
+
+`more` showed only a cut before a record. A cut before an event needed `--expect`, the guide's filter removed `more`, an export that
+was killed before its first line passed with `--expect`, and a piece of nothing but records could be skipped between two runs.
+
+**Fix.** Every line says what follows it: `more`, or `moreEvents` as true or false. The filter leaves a stub of each line that it drops.
+The file `import/source-end` remembers that the source is an export, which is never empty, and where a run lacked a record.
+
+Not taken: an opening and a closing line. A middle piece has neither, and programs that take every line for an event would break.
+`moreEvents` stands before `number`, so the earlier filter still works. A matching `--expect` waives it, for filters that drop events.
+
+**Test.** `BrokenOffExportTest`. All four cases were seen to fail. It also shows that a rerun prints its count of rules. No guide uses `jq`.
+
+**Cost.** 18 bytes a line. A run on a piece that is not the last exits with 1, unless it has `--expect`. An empty first source is refused.
+
+**Left.** The lines of `d09e3105` have no marks, and look like another store's, so one that lacks its last line of rules passes.

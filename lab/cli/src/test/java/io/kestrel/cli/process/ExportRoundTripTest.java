@@ -65,7 +65,7 @@ class ExportRoundTripTest extends RealProcessTest {
         node.kill();
         String salvaged =
                 CommandRun.of("salvage", node.dataDir().toString()).succeeded().out();
-        assertThat(salvaged.replace(",\"more\":true", "")).startsWith(exported.replace(",\"more\":true", ""));
+        assertThat(withoutWhatFollows(salvaged)).startsWith(withoutWhatFollows(exported));
         node.start();
         cluster.awaitReady();
         Map<String, Object> expected = answers(salvaged);
@@ -80,7 +80,7 @@ class ExportRoundTripTest extends RealProcessTest {
         cluster.awaitReady();
 
         assertThat(answers(salvaged)).containsExactlyEntriesOf(expected);
-        assertThat(export().replace(",\"more\":true", "")).startsWith(salvaged.replace(",\"more\":true", ""));
+        assertThat(withoutWhatFollows(export())).startsWith(withoutWhatFollows(salvaged));
         assertThat(salvaged)
                 .contains(
                         "\"keyClosed\"",
@@ -235,6 +235,10 @@ class ExportRoundTripTest extends RealProcessTest {
 
     private static Map<?, ?> followUps(KestrelClient client) {
         return client.status().details().get("followUps") instanceof Map<?, ?> totals ? totals : Map.of();
+    }
+
+    private static String withoutWhatFollows(String lines) {
+        return lines.replaceAll(",\"more(Events)?\":(true|false)", "");
     }
 
     private static long count(String lines, String text) {

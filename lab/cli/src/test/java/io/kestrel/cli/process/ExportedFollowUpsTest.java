@@ -55,7 +55,7 @@ class ExportedFollowUpsTest extends RealProcessTest {
                 .extracting(stored -> stored.event().tags().getFirst())
                 .containsExactly("seat:A1", "seat:A3");
         assertThat(committed(client().append(paid)).duplicate()).isTrue();
-        assertThat(kestrel("read", "--export").succeeded().out().lines()).containsAll(Files.readAllLines(source));
+        assertThat(kestrel("read", "--export").succeeded().out().lines()).containsAll(Files.readString(source).replace("\"moreEvents\":false", "\"moreEvents\":true").lines().toList());
         kestrel("verify").succeeded();
     }
 

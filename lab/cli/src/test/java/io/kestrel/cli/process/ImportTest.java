@@ -187,13 +187,14 @@ class ImportTest extends RealProcessTest {
         startAndInit().succeeded();
         cluster.awaitReady();
 
-        assertThat(kestrel("read", "--export").succeeded().out()).isEqualTo(keyless);
+        String marked = keyless.replace("}\n", ",\"moreEvents\":true}\n").replaceFirst("true}\n\\z", "false}\n");
+        assertThat(kestrel("read", "--export").succeeded().out()).isEqualTo(marked);
         assertThat(kestrel("read", "--export", "--after", "400")
                         .succeeded()
                         .out()
                         .lines())
                 .as("from the middle of a batch on the disk")
-                .isEqualTo(keyless.lines().skip(400).toList());
+                .isEqualTo(marked.lines().skip(400).toList());
         assertThat(client().append(sale("7", "ada"))).isInstanceOf(AppendResult.Conflict.class);
         kestrel("verify").succeeded();
     }

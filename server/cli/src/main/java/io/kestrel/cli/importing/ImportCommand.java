@@ -78,11 +78,11 @@ public final class ImportCommand implements Runnable {
     Long after;
 
     // Catches a source that was cut short. Off because only the operator knows the number. Give it whenever the source
-    // is a pipe. The gain was not measured, and no journal entry covers it.
+    // is another store. The gain was not measured, and no journal entry covers it.
     @Option(
             names = "--expect",
             paramLabel = "EVENTS",
-            description = "Fail unless the whole history has so many. A pipe that breaks looks like one that ends.")
+            description = "Fail unless the whole history has so many. Only Kestrel's exports show that they broke off.")
     @Nullable
     Long expect;
 

@@ -1,5 +1,6 @@
 package io.kestrel.cli.importing;
 
+import io.kestrel.node.importing.SourceLine.Next;
 import static io.kestrel.cli.importing.LineValues.base64;
 import static io.kestrel.cli.importing.LineValues.expect;
 import static io.kestrel.cli.importing.LineValues.flag;
@@ -62,6 +63,7 @@ final class LineParser {
             "followUp",
             "writer");
     private static final String MORE = "more";
+    private static final String MORE_EVENTS = "moreEvents";
     private static final String JOINED = "joined";
     private static final List<String> FIELDS = withThoseOfRecords(EVENT_FIELDS);
     private static final List<String> NOT_IN_A_FOLLOW_UP =
@@ -127,7 +129,7 @@ final class LineParser {
         FollowUp followUp;
 
         String writer = "";
-        boolean more;
+        Next next = Next.UNSAID;
         boolean joined;
 
         /** One of the line's fields that only an event has. */
@@ -137,10 +139,15 @@ final class LineParser {
         /** Null unless the line has a field that only a record has. */
         @Nullable
         RecordFields record;
+
+        void announce(Next said) {
+            if (next != Next.UNSAID) throw malformed(MORE_EVENTS, "does not go with more; leave it out");
+            next = said;
+        }
     }
 
     private static List<String> withThoseOfRecords(List<String> fields) {
-        return Stream.of(fields, List.of(MORE, JOINED), RecordFields.NAMES)
+        return Stream.of(fields, List.of(MORE, MORE_EVENTS, JOINED), RecordFields.NAMES)
                 .flatMap(List::stream)
                 .toList();
     }
@@ -149,7 +156,7 @@ final class LineParser {
         var envelope = new Envelope();
         Event event = event(json, envelope, List.of());
         if (envelope.record != null) {
-            if (envelope.eventField == null) return envelope.record.toLine(envelope.more, envelope.joined);
+            if (envelope.eventField == null) return envelope.record.toLine(envelope.next, envelope.joined);
             throw malformed(
                     envelope.record.firstField(),
                     "is not a known field of an event, which has " + envelope.eventField
@@ -159,7 +166,7 @@ final class LineParser {
         var source = SourceEvent.of(
                 envelope.position, millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
         if (!envelope.writer.isEmpty()) source = source.writtenBy(envelope.writer);
-        if (envelope.more || envelope.joined) source = source.withMarks(envelope.more, envelope.joined);
+        if (envelope.next != Next.UNSAID || envelope.joined) source = source.withMarks(envelope.next, envelope.joined);
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 
@@ -176,7 +183,10 @@ final class LineParser {
             if (misplaced.contains(field)) throw malformed(field, "is no field of a follow-up's event; leave it out");
             if (EVENT_FIELDS.contains(field)) envelope.eventField = field;
             switch (field) {
-                case MORE -> envelope.more = flag(json, field);
+                case MORE -> {
+                    if (flag(json, field)) envelope.announce(Next.RECORD);
+                }
+                case MORE_EVENTS -> envelope.announce(flag(json, field) ? Next.EVENT : Next.NOTHING);
                 case JOINED -> envelope.joined = flag(json, field);
                 case "position" -> envelope.position = positive(json, field);
                 case "appendSize" -> envelope.appendSize = positive(json, field);

@@ -70,21 +70,21 @@ final class RecordFields {
         return values.firstField();
     }
 
-    SourceLine toLine(boolean more, boolean joined) {
-        SourceLine line = values.has("rules") ? values.take("rules", SourceLine.Rules.class) : placed(more, joined);
+    SourceLine toLine(SourceLine.Next next, boolean joined) {
+        SourceLine line = values.has("rules") ? values.take("rules", SourceLine.Rules.class) : placed(next, joined);
         values.requireAllTaken();
         return line;
     }
 
-    private SourceLine placed(boolean more, boolean joined) {
+    private SourceLine placed(SourceLine.Next next, boolean joined) {
         OptionalLong after = values.takeIfGiven("after");
         if (after.orElse(0) < 0) throw malformed("after", "must be a position, 0 or more");
-        if (after.isPresent() && values.isEmpty()) return new SourceLine.NothingNew(after.getAsLong());
+        if (after.isPresent() && values.isEmpty()) return new SourceLine.NothingNew(after.getAsLong(), next);
         OptionalLong number = values.takeIfGiven("number");
         ControlRecord content = content();
         if (after.isEmpty() && number.isEmpty() && content instanceof ControlRecord.FollowUpEnded ended)
-            return new SourceLine.FollowUpEnd(ended.turn().position(), ended.outcome(), ended.reason());
-        return new SourceRecord(content, after, number, more, joined);
+            return new SourceLine.FollowUpEnd(ended.turn().position(), ended.outcome(), ended.reason(), next);
+        return new SourceRecord(content, after, number, next, joined);
     }
 
     private ControlRecord content() {

@@ -72,7 +72,7 @@ record Export(
             throw new CommandFailure(
                     ExitCode.FAILED,
                     "No batch of this history has the hash " + untilHash + ". Discard what was printed.");
-        if (after > 0 && lines.events() + lines.records() == 0) lines.addNothingNew();
+        if (lines.events() + lines.records() == 0) lines.addNothingNew();
         lines.finish();
         return end.position();
     }

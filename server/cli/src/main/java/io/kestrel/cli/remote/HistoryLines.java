@@ -1,5 +1,6 @@
 package io.kestrel.cli.remote;
 
+import io.kestrel.node.importing.SourceLine.Next;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
@@ -22,16 +23,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Prints all that batches hold after a position, as {@code kestrel import} reads it: a line for each event and each record.
  *
- * <p>A count of events does not show that records are missing, so a line says whether one follows it. The last line waits until
- * that is known.
+ * <p>A pipe that breaks looks like one that ends, so each line says whether a record, an event or nothing follows it. The last
+ * line waits until that is known.
  */
 final class HistoryLines {
     private static final int CHARS_AT_ONCE = 256 << 10;
 
+    /** @param number 0 for none */
+    private record Line(ObjectNode json, long number, boolean joined) {
+        ObjectNode followedBy(Next next) {
+            if (next != Next.RECORD) json.put("moreEvents", next == Next.EVENT);
+            if (number > 0) json.put("number", number);
+            if (joined) json.put("joined", true);
+            return next == Next.RECORD ? json.put("more", true) : json;
+        }
+    }
+
     private final long after;
     private final Output output;
     private final StringBuilder lines = new StringBuilder();
-    private @Nullable ObjectNode last;
+    private @Nullable Line last;
     private ChainHead reached = ChainHead.EMPTY;
 
     /** False from a missing batch until the next event, since that batch may have had any number of records. */
@@ -50,10 +61,7 @@ final class HistoryLines {
     }
 
     void add(Batch batch) {
-        if (!reached.accepts(batch)) {
-            canNumber = false;
-            setLast(null);
-        }
+        if (!reached.accepts(batch)) canNumber = false;
         reached = batch.head();
         if (batch.eventCount() > 0) {
             canNumber = true;
@@ -68,11 +76,17 @@ final class HistoryLines {
 
     /** For an output that would be empty, which an import could not tell from one that broke off. */
     void addNothingNew() {
-        setLast(JsonNodeFactory.instance.objectNode().put("after", after));
+        last = new Line(JsonNodeFactory.instance.objectNode().put("after", after), 0, false);
     }
 
     void finish() {
-        setLast(null);
+        endLine(Next.NOTHING);
+        write();
+    }
+
+    /** Prints what it has, but not as if that were all. */
+    void breakOff() {
+        endLine(Next.RECORD);
         write();
     }
 
@@ -97,11 +111,11 @@ final class HistoryLines {
                 json.put("key", append.key());
                 if (append.eventCount() > 1) json.put("appendSize", append.eventCount());
             }
-            if (boundRecordsLeft > 0) json.put("joined", true);
-            setLast(
+            endLine(Next.EVENT);
+            last = new Line(
                     followUps.get(position) instanceof FollowUp followUp
                             ? FollowUpFormat.addedTo(json, followUp)
-                            : json);
+                            : json, 0, boundRecordsLeft > 0);
             events++;
         }
     }
@@ -109,11 +123,9 @@ final class HistoryLines {
     private void addRecord(ControlRecord record) {
         if (!(SourceRecord.portable(record) instanceof ControlRecord portable)) return;
         ObjectNode json = RecordFormat.toJson(portable).put("after", reached.position());
-        if (canNumber) json.put("number", ++recordsSinceEvent);
         if (boundRecordsLeft > 0 && isBoundToAnEvent(portable)) boundRecordsLeft--;
-        if (boundRecordsLeft > 0) json.put("joined", true);
-        if (last != null) last.put("more", true);
-        setLast(json);
+        endLine(Next.RECORD);
+        last = new Line(json, canNumber ? ++recordsSinceEvent : 0, boundRecordsLeft > 0);
         records++;
     }
 
@@ -122,9 +134,9 @@ final class HistoryLines {
         return SourceRecord.mayEndWork(SourceRecord.portable(record));
     }
 
-    private void setLast(@Nullable ObjectNode line) {
-        if (last != null) lines.append(last).append('\n');
-        last = line;
+    private void endLine(Next next) {
+        if (last != null) lines.append(last.followedBy(next)).append('\n');
+        last = null;
         if (lines.length() >= CHARS_AT_ONCE) write();
     }
 

@@ -98,9 +98,11 @@ public final class SalvageCommand implements Callable<Integer> {
             else if (SetAsideFile.named(path).orElse(null) instanceof SetAsideFile file)
                 problems.addAll(file.read(print));
             else problems.addAll(CutFile.read(path, print));
-        } finally {
-            lines.finish();
+        } catch (IOException | RuntimeException failure) {
+            lines.breakOff();
+            throw failure;
         }
+        lines.finish();
         problems.forEach(problem -> output.note("problem: " + problem));
         output.note("Printed %,d events and %,d other records. The last ones may never have been acknowledged."
                 .formatted(lines.events(), lines.records()));

@@ -127,6 +127,10 @@ public final class ImportFolder implements AutoCloseable {
         log.forgetLoss();
     }
 
+    SourceEnd sourceEnd() {
+        return new SourceEnd(mark.directory());
+    }
+
     void finish() {
         if (!log.repair().damagedSegments().isEmpty() || log.repair().brokenAtIndex() != 0)
             throw ImportException.damagedLog("a segment has a damaged entry");

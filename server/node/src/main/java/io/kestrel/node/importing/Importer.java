@@ -1,5 +1,6 @@
 package io.kestrel.node.importing;
 
+import java.util.Objects;
 import static io.kestrel.model.InvalidRequestException.malformed;
 import static io.kestrel.model.InvalidRequestException.tooLarge;
 import static io.kestrel.model.Invariants.check;
@@ -79,6 +80,7 @@ public final class Importer implements AutoCloseable {
     private final ImportedFollowUps followUps;
     private final ImportedRules rules;
     private final KeyCheck keys;
+    private final SourceEnd sourceEnd;
 
     /** The last position that earlier runs took. */
     private final long held;
@@ -91,8 +93,6 @@ public final class Importer implements AutoCloseable {
     private boolean begun;
     private boolean sawARecord;
 
-    /** Whether the last line said that a record follows it. */
-    private boolean awaitsARecord;
 
     /** Whether the builder has a record of the source, after which it takes no event. */
     private boolean endsInARecord;
@@ -125,6 +125,7 @@ public final class Importer implements AutoCloseable {
         folder.begin();
         held = folder.head().position();
         taken = held;
+        sourceEnd = folder.sourceEnd();
         reachedNewEvents = held == 0;
         positionBeforeBuilder = folder.batches.endOfFullBatches().position();
         builder = ImportedLog.newBatchAfter(positionBeforeBuilder);
@@ -161,10 +162,11 @@ public final class Importer implements AutoCloseable {
                 switch (events.get(i)) {
                     case SourceEvent event -> addEvent(event, usedInIndex);
                     case SourceRecord record -> addRecord(record, usedInIndex);
-                    case SourceLine.NothingNew(long after) -> placeRecord(OptionalLong.of(after));
+                    case SourceLine.NothingNew(long after, _) -> placeRecord(OptionalLong.of(after));
                     case SourceLine.Rules all -> setRules(all);
                     case SourceLine.FollowUpEnd end -> endFollowUp(end);
                 }
+                sourceEnd.pass(events.get(i));
             } catch (InvalidRequestException reason) {
                 return new Rejection(i, reason);
             }
@@ -200,6 +202,8 @@ public final class Importer implements AutoCloseable {
                 "the log ends at %d, not at %d",
                 folder.head().position(),
                 taken);
+        boolean lacksARecordThere = sourceEnd.whyARecordIsDue() != null && position == taken && records().areAllPassed();
+        sourceEnd.save(lacksARecordThere ? folder.head() : null);
     }
 
     /**
@@ -213,6 +217,7 @@ public final class Importer implements AutoCloseable {
             takeUndatedRules();
         save();
         requireComplete(expected);
+        sourceEnd.saveAsWhole();
         folder.index.progress().step("saving the index", 0, 0);
         index.close();
         folder.index.requireSavedThrough(folder.batches.endOfFullBatches());
@@ -227,12 +232,12 @@ public final class Importer implements AutoCloseable {
     }
 
     private void addEvent(SourceEvent event, LongSupplier usedInIndex) {
+        if (!begun) beginAfter(settings.after().orElse(Math.max(0, event.position() - 1)));
         if (lacksARecord()) throw malformed("line", "is an event, but " + describeLackingRecord());
         takeUndatedRules();
         sawAnEvent = true;
         long millis = place(event);
         records = null;
-        awaitsARecord = event.more();
         if (position <= held) compare(event, millis);
         else if (event.key() instanceof String key) takeKey(key, position, usedInIndex.getAsLong());
         addToAppend(new Timed(event, millis));
@@ -241,7 +246,6 @@ public final class Importer implements AutoCloseable {
     private void addRecord(SourceRecord line, LongSupplier usedInIndex) {
         takeUndatedRules();
         placeRecord(line.after());
-        awaitsARecord = line.more();
         if (records().pass(line)) return;
         if (position < held)
             throw malformed(
@@ -268,17 +272,16 @@ public final class Importer implements AutoCloseable {
     }
 
     private boolean lacksARecord() {
-        return awaitsARecord || (records != null && !records.areAllPassed());
+        return sourceEnd.whyARecordIsDue() != null || (records != null && !records.areAllPassed());
     }
 
     private String describeLackingRecord() {
         return "a record is missing after position %d: %s"
-                .formatted(position, awaitsARecord ? "the line before says \"more\"" : "more were imported there");
+                .formatted(position, Objects.requireNonNullElse(sourceEnd.whyARecordIsDue(), "more were imported there"));
     }
 
     /** Moves on to the event's position, and returns the time that it gets. */
     private long place(SourceEvent event) {
-        if (!begun) beginAfter(settings.after().orElse(Math.max(0, event.position() - 1)));
         position++;
         if (event.position() != 0 && event.position() != position) {
             throw malformed(
@@ -313,6 +316,7 @@ public final class Importer implements AutoCloseable {
         }
         begun = true;
         position = after;
+        if (after == held) sourceEnd.resumeAt(folder.head());
         timestampMillis = after == 0 ? 0 : folder.log.event(after).timestampMillis();
     }
 
@@ -439,6 +443,7 @@ public final class Importer implements AutoCloseable {
         if (begun && position >= held) records().add(record);
         endsInARecord = true;
         tookARecord = true;
+        sourceEnd.onNewRecord();
         endBatchIfFull(joinsTheNext);
     }
 
@@ -457,6 +462,11 @@ public final class Importer implements AutoCloseable {
     private void requireComplete(OptionalLong expected) {
         if (!append.isEmpty())
             throw new ImportException("The source ends, but " + describeUnfinishedAppend(position) + ".");
+        if (!begun && !sawARecord && (sourceEnd.isOfAnExport() || held == 0)) {
+            throw new ImportException(
+                    "The source is empty, as that of an export which was killed is. If there is nothing new, give the one line {\"after\":%d}."
+                            .formatted(held));
+        }
         if (!begun && !sawARecord && expected.isEmpty())
             throw new ImportException("The source is empty. If that is right, say so with --expect " + held + ".");
         if (begun && position < held) {
@@ -467,6 +477,12 @@ public final class Importer implements AutoCloseable {
         if (lacksARecord()) throw new ImportException("The source ends, but " + describeLackingRecord() + ".");
         if (joined)
             throw new ImportException("The source ends, but its last line says that it is \"joined\" to the next.");
+        // The count settles it, and lets in an export whose last events were left out on purpose.
+        if (sourceEnd.awaitsAnEvent() && expected.isEmpty()) {
+            throw new ImportException(
+                    "The source ends, but its last line says \"moreEvents\". Import the rest. If that is left out on purpose, say so with --expect %d."
+                            .formatted(taken));
+        }
         if (undatedRules != null) {
             throw new ImportException(
                     ("The source has no new event, so nothing shows that its list of rules is the newer one, and it would undo a change that "

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param key only the first event of an append has it
  * @param appendSize how many events that append has; 1 if there is no key
  * @param limitBytes what it counts towards {@link Limits#APPEND_BYTES}
- * @param more whether the next line must be a record
  * @param joined whether the next line committed together with it
  */
 public record SourceEvent(
@@ -29,7 +28,7 @@ public record SourceEvent(
         int appendSize,
         int limitBytes,
         EncodedEvent encoded,
-        boolean more,
+        Next next,
         boolean joined)
         implements SourceLine {
 
@@ -53,7 +52,7 @@ public record SourceEvent(
                 size,
                 Limits.sizeOf(event),
                 EncodedEvent.of(event, key, size),
-                false,
+                Next.UNSAID,
                 false);
     }
 
@@ -62,11 +61,11 @@ public record SourceEvent(
             throw malformed(
                     "writer", "must be a token's name: up to 63 letters, digits, dots, dashes, underscores and @");
         return new SourceEvent(
-                position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer), more, joined);
+                position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer), next, joined);
     }
 
-    public SourceEvent withMarks(boolean more, boolean joined) {
-        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded, more, joined);
+    public SourceEvent withMarks(Next next, boolean joined) {
+        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded, next, joined);
     }
 
     /** For the last event of an append. */
@@ -81,7 +80,7 @@ public record SourceEvent(
                 appendSize,
                 bytes,
                 encoded.followedBy(FollowUpMessage.encode(followUp)),
-                more,
+                next,
                 joined);
     }
 }

@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param content as {@link #portable} gives it
  * @param after the position of the last event before it, if the source says
  * @param number counts the portable records since that event from 1, if the source says
- * @param more whether the next line must be a record too
- * @param joined whether that one committed together with it
+ * @param joined whether the next line committed together with it
  */
-public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLong number, boolean more, boolean joined)
+public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLong number, Next next, boolean joined)
         implements SourceLine {
 
     /**

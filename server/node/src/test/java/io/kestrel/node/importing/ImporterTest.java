@@ -123,7 +123,7 @@ class ImporterTest {
                         new ControlRecord.KeyClosed(position + "." + number, answer),
                         OptionalLong.of(position),
                         OptionalLong.of(number),
-                        false,
+                        SourceLine.Next.UNSAID,
                         false));
         }
         ChainHead whole = run(root.resolve("whole"), lines);
@@ -143,7 +143,8 @@ class ImporterTest {
     }
 
     private static SourceLine end(long position) {
-        return new SourceLine.FollowUpEnd(position, ControlRecord.FollowUpEnded.Outcome.DROPPED, "");
+        return new SourceLine.FollowUpEnd(
+                position, ControlRecord.FollowUpEnded.Outcome.DROPPED, "", SourceLine.Next.UNSAID);
     }
 
     /** Each run loses its power one file operation later than the last, until one gets through. */
