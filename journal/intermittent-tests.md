@@ -7,7 +7,7 @@ it was mended. All runs were on four cores or two, of a machine with a load of 3
 |---|---|---|
 | `PlantedBugTest`: `RULE_APPLIES_LATE`, `ANSWERS_HTTP_LATE`, `STALE_FRESH_READS` | Only random calls showed them, and a starved round draws few | The run makes those calls itself |
 | `PlantedPauseTest` | The planted pause is 1.8 to 5.4 s, not 12 | Several elections. **Can still miss on cores that other work fills.** |
-| `PlantedRaces` | It could not be started, and one of its scenes no longer reached its bug | One race is in the suite. **The other is still missed.** |
+| `PlantedRaces` | It could not be started, and one of its scenes no longer reached its bug | Both races are in the suite |
 | `ShortTortureTest` | Its bucket can keep voters without seals waiting | The run mends the bucket for voters that wait |
 | `PromotionTortureTest` | It has no bucket, and no cause of its own was found | Unchanged |
 | `BenchCommandTest`'s fleet | It compared hashes of different entries | It compares them at one entry |
@@ -42,7 +42,7 @@ Slowing the backstop too would make the bug grosser, and was not done.
 
 They were enabled by `-Dtest=`, which the launcher refuses. `FAILED_HAND_OVER` has three turns in place of one, and begins each with all voters at one head. Its bug is in the suite.
 
-**`ENDED_EPOCH_KNOWS_A_LOST_KEY` is still missed.** Since `8a3fd73c` a round with a batch of its own gives its verdicts only with that batch, and `STALLED_ROUND` always stalls such a round. So by reading it can never show
+**`ENDED_EPOCH_KNOWS_A_LOST_KEY` needed a new scene.** Since `8a3fd73c` a round with a batch of its own gives its verdicts only with that batch, and `STALLED_ROUND` always stalls such a round. So by reading it can never show
 the bug. A new scene was tried: a leader that is cut off proposes orders, and stalls at `CommitLoop.sequence` in the next round, which finds only resends once a successor has committed one event.
 
 | Try | Result |
@@ -52,14 +52,16 @@ the bug. A new scene was tried: a leader that is cut off proposes orders, and st
 | Two, after an order that fills a slice | Caught in three turns of three |
 | The same, once a second index had to confirm every append | No thread was held: by reading, a leader that is cut off then proposes nothing. The scene was taken out. |
 
-The next try must lose a batch while the voters still confirm findings. `EndedEpochTest` forces the bug in one node.
+So a batch had to be lost while the voters still confirm findings. The agent can now hold several threads of a node. One is the thread that proposes large batches, so that three are sealed and never
+leave the leader. The other is the commit loop, as its next round begins. The first try resent all three orders and missed: the window no longer looked at the first, so the round accepted it anew and had
+a batch again. With only the second resent, all three turns catch the bug.
 
 That second index also hid `RULE_APPLIES_LATE`: the overdrawing orders were refused for ever. The bug now switches that check off, as other planted bugs do with the guards that would notice them.
 
 ## The bucket
 
 Voters without seals elect nobody until the archive answers, and the bucket's faults can last 52 s on end, against a limit of 30. The test demanded what is not promised. The limits stand. Once a wait has lasted 10 s
-and a voter says that it waits for the archive, the bucket's turn is ended. Not counting that time was the other option, and would have loosened the limit.
+and a voter says that it waits for the archive, the bucket's turn is ended. Where only a majority has to carry on, that happens only if too few unharmed voters are left without those that wait. Not counting that time was the other option, and would have loosened the limit.
 
 `SilentBucketTest` forces it. It also met a build in which an empty bucket was no answer, so that a power cut before the first upload needed a vouch. `20f6c82f` mended that in the store.
 

@@ -16,3 +16,24 @@ The thinnest that are left are `RULE_APPLIES_LATE`, with 6 to 56 in five, and `S
 since it stalls each node once. `REJOIN_RULES_OFF` and `ELECTS_LATE` were not counted.
 
 **A wrong guess:** that rivals would meet in the window more often if every sync took 100 ms longer. That gave fewer violations, and two misses in nine runs of the sum.
+
+## Back to their first form
+
+Those changes, and two earlier ones that moved the filters' bugs into every look-up, made the bugs easier where they should have made the run sharper. All five bugs are now planted as at first, in the same
+methods and under the same faults. Their nodes keep their memtables and their audits. Only the checks that would make a node notice the bug and rebuild its index stay off.
+
+The run ends with more calls of its own, which draw from none of the round's dice:
+
+- Sixteen times it makes a sale, appends 125 KB of new tags, and asks every node for all these sales' keys and counts. So some are asked for just after they have left memory, and before the filter's
+  pages are next built, which had mended `FILTER_MISSES_KEYS`.
+- A group overdraws a limit, and another a card whose load every index has. A group's members meet in the window however slow the commits are.
+
+| Bug | Violations with no random load | At the usual rate |
+|---|--:|--:|
+| `FILTER_MISSES_KEYS` | 243 | 240 |
+| `DIRECTORY_MISSES_TAGS` | 220 | 199 |
+| `SUMMARY_IS_APPLIED_TWICE` | 192 | 217 |
+| `BALANCE_IGNORES_THE_WINDOW` | 31 | 27 |
+| `SUM_IGNORES_THE_WINDOW` | 516 | 31 |
+
+Each figure is one run with a random seed, on busy cores.

@@ -29,8 +29,9 @@ record Expectations(Rig rig, Workload workload, HistoryWriter history, Dice dice
     private static final Duration STOPPED_FOR = Duration.ofSeconds(6);
 
     void majorityCarriesOn(List<Machine> unharmed, String despite) {
-        boolean committed = rig.recoversWithin(
+        boolean committed = rig.aMajorityRecoversWithin(
                 TIME_TO_CARRY_ON,
+                unharmed,
                 () -> workload.commitsThrough(dice.oneOf(unharmed).id()));
         observe(Promise.MAJORITY_CARRIES_ON, committed, "nothing committed through " + unharmed + " during " + despite);
     }

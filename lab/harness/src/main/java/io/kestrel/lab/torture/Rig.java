@@ -147,13 +147,25 @@ final class Rig implements AutoCloseable {
      * the bucket's faults can outlast any limit. So they are cut short while a voter says that it waits for that answer.
      */
     boolean recoversWithin(Duration limit, BooleanSupplier condition) {
+        return recoversWithin(limit, condition, () -> machines.stream().anyMatch(Rig::awaitsTheArchive));
+    }
+
+    /** The same, but the bucket's faults go on while a majority of all voters is among these and does not wait for it. */
+    boolean aMajorityRecoversWithin(Duration limit, List<Machine> unharmed, BooleanSupplier condition) {
+        return recoversWithin(limit, condition, () -> {
+            long waiting = unharmed.stream().filter(Rig::awaitsTheArchive).count();
+            return waiting > 0 && unharmed.size() - waiting <= minority();
+        });
+    }
+
+    private boolean recoversWithin(Duration limit, BooleanSupplier condition, BooleanSupplier needsTheArchive) {
         long since = System.nanoTime();
         return Patience.within(limit, () -> {
             if (condition.getAsBoolean()) return true;
             if (bucket != null
                     && System.nanoTime() - since > BucketFaults.TIME_WITH_A_BAD_BUCKET.toNanos()
                     && bucket.isTroubled()
-                    && machines.stream().anyMatch(Rig::awaitsTheArchive)) bucket.endThisTurn();
+                    && needsTheArchive.getAsBoolean()) bucket.endThisTurn();
             return false;
         });
     }

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  */
 record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload workload, Dice dice) {
     static final String JUDGING = "sequencer.Sequencer.admit";
+    static final String BEGINNING_A_ROUND = "node.commit.CommitLoop.sequence";
+    static final String PROPOSING_A_LARGE_BATCH = "node.commit.Proposer.turn";
     static final String WRITING = "consensus.raft.LogAdapter.appendEntries";
     static final String APPLYING = "node.Applier.onApply";
 
@@ -37,7 +39,12 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
 
     private static final int TURNS = 3;
     private static final int ORDERS_IN_A_ROUND = 8;
+
+    /** Too much for the commit loop to propose by itself. */
+    private static final int LARGE_ORDER_BYTES = 32 << 10;
+
     private static final Duration TIME_TO_TAKE_EFFECT = Duration.ofSeconds(2);
+    private static final Duration TIME_TO_BE_JUDGED = Duration.ofMillis(60);
     private static final Duration TIME_TO_ARRIVE = Duration.ofMillis(150);
 
     /** A held thread may be one that answers, so a stall lasts well under the time by which an answer may be late. */
@@ -60,6 +67,10 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
     void inMidRound(Episode episode) {
         try (Lull lull = workload.lull()) {
             for (int turn = 0; turn < TURNS; turn++) episode.heal(episode.add(Fault.STALLED_ROUND, stallARound(lull)));
+            // With dice of their own, so that a seed draws the same later faults with and without these turns.
+            for (int turn = 1; turn <= TURNS; turn++)
+                episode.heal(episode.add(
+                        Fault.STALLED_ROUND, stallBehindLostBatches(lull, choice.leaderFirst(new Dice(turn)))));
         }
     }
 
@@ -101,6 +112,47 @@ record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload worklo
         lull.awaitAnswers();
         return new Strike(
                 List.of(leader), returned ? "which leads again" : "which does not lead again", held, () -> {});
+    }
+
+    /**
+     * The same, but the orders were in earlier rounds, whose batches never leave the leader. The stalled round then finds only
+     * resends, and has no batch of its own whose loss would void its verdicts.
+     */
+    private Strike stallBehindLostBatches(Lull lull, List<Machine> voters) {
+        Machine leader = voters.getFirst();
+        Machine successor = voters.getLast();
+        // The successor's events will end with the second of these. The first fills a slice of the window, so that the
+        // other
+        // two share one, and a look-up from there still reaches into it.
+        List<Lull.Order> lost = List.of(lull.order(ORDERS_IN_A_ROUND, LARGE_ORDER_BYTES), lull.order(1), lull.order(1));
+        boolean held;
+        boolean returned;
+        try (ThreadStall proposer = leader.stallAThread(PROPOSING_A_LARGE_BATCH, 0);
+                ThreadStall round = leader.stallAThread(BEGINNING_A_ROUND, lost.size())) {
+            for (Lull.Order order : lost) {
+                var _ = order.sendThrough(leader.id());
+                Patience.pause(TIME_TO_BE_JUDGED);
+            }
+            held = Patience.within(TIME_TO_TAKE_EFFECT, () -> {
+                var _ = lost.getLast().sendThrough(leader.id());
+                return round.hasHeldAThread() && proposer.hasHeldAThread();
+            });
+            moveLeadership(leader, successor);
+            Lull.Order instead = lull.order(ORDERS_IN_A_ROUND + 1);
+            Patience.within(
+                    TIME_TO_TAKE_EFFECT,
+                    () -> instead.sendThrough(successor.id()).join());
+            returned = moveLeadership(successor, leader);
+            Patience.pause(TIME_TO_ARRIVE);
+            var _ = lost.get(1).sendThrough(leader.id());
+            Patience.pause(TIME_TO_ARRIVE);
+        }
+        lull.awaitAnswers();
+        return new Strike(
+                List.of(leader),
+                "behind lost batches, and " + (returned ? "it leads again" : "it does not lead again"),
+                held,
+                () -> {});
     }
 
     /** The leader goes on in the same term without its last batch. A follower shows that batch before the leader has applied it. */

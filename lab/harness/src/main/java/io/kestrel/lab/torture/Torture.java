@@ -132,7 +132,7 @@ public final class Torture {
 
             boolean mayServe = whole || nemesis.replacementFailed();
             Duration patience = mayServe ? TIME_TO_SETTLE : TIME_TO_SALVAGE;
-            if (whole) workload.makeRareCalls();
+            if (whole) workload.makeRareCalls(round.isLight());
             narrator.accept("settling every call");
             workload.settle(patience);
             narrator.accept(workload.offered().describe());

@@ -14,6 +14,8 @@ class StallEpisodesTest {
     @ValueSource(
             strings = {
                 StallEpisodes.JUDGING,
+                StallEpisodes.BEGINNING_A_ROUND,
+                StallEpisodes.PROPOSING_A_LARGE_BATCH,
                 StallEpisodes.WRITING,
                 StallEpisodes.APPLYING,
                 FrontEpisodes.INDEXING,

@@ -53,13 +53,10 @@ enum Bug {
     FILTER_MISSES_KEYS(
             Fault.POLITE_STOP,
             Promise.KEY_LOOK_UPS_ARE_RIGHT,
-            // In the page itself, or building the pages again would mend it.
-            new Gutted("index.keys.BloomPage", "add"),
+            new Gutted("index.keys.KeyAdder", "add"),
             // Without these two the node notices, and rebuilds its index.
             new Gutted("index.keys.KeyFilter", "requireHeld"),
-            new Gutted("index.BatchCheck", "disagreement"),
-            Gutted.KEEPS_NO_FLUSHED_MEMTABLE,
-            Gutted.PASSES_EVERY_AUDIT),
+            new Gutted("index.BatchCheck", "disagreement")),
     /** Every key passes for one that was never sent before. */
     DECLINE_IS_NOT_RECORDED(
             Fault.DELAY, Promise.DECLINED_IS_FINAL, new Gutted("sequencer.flat.FlatGroup", "neverSent", 1)),
@@ -70,9 +67,8 @@ enum Bug {
             new Gutted("sequencer.Sequencer", "changeRules"),
             // Without this no other voter confirms findings that lack the rule, and the order is only refused.
             new Gutted("node.confirm.CrossCheck", "areNeeded")),
-    /** Slow commits would hide it: the leader then refuses most of a rush, whose buyers come back one by one. */
     BALANCE_IGNORES_THE_WINDOW(
-            Fault.FOLLOWER_LAGS,
+            Fault.SLOW_DISK,
             Promise.WITHIN_LIMITS,
             new Gutted("sequencer.Window", "balance"),
             new Gutted("sequencer.Window", "count")),
@@ -88,27 +84,21 @@ enum Bug {
             Promise.FOLLOW_UP_IS_NEVER_EARLY,
             new Gutted("log.batch.FollowUpMessage", "afterMillis", 1)),
 
-    /** Only its charges. If it overlooked loads too, it would decline a new card's charges, and seldom overdraw one. */
     SUM_IGNORES_THE_WINDOW(
-            Edition.V7,
-            Fault.FOLLOWER_LAGS,
-            Promise.WITHIN_RULES,
-            new Skipped("sequencer.Slice", "addAmount", 1, "Charged")),
+            Edition.V7, Fault.SLOW_DISK, Promise.WITHIN_RULES, new Gutted("sequencer.Slice", "addAmount")),
     DEADLINE_IS_IGNORED(Edition.V7, Fault.DELAY, Promise.WITHIN_LIMITS, new Gutted("sequencer.Sequencer", "stampWith")),
     /** Each run's entry for a tag goes into its summary twice. */
     SUMMARY_IS_APPLIED_TWICE(
             Fault.POLITE_STOP,
             Promise.ONE_ORDER,
             new Repeated("index.tags.SummaryBlock", "search"),
-            new Gutted("index.BatchCheck", "disagreement"),
-            Gutted.KEEPS_NO_FLUSHED_MEMTABLE),
+            new Gutted("index.BatchCheck", "disagreement")),
     DIRECTORY_MISSES_TAGS(
             Fault.POLITE_STOP,
             Promise.ONE_ORDER,
-            new Gutted("index.tags.SummaryBlock", "search"),
+            new Gutted("index.tags.PartitionFilter", "mayHold"),
             // Without this a node may notice as it starts, and rebuild its index.
-            new Gutted("index.BatchCheck", "disagreement"),
-            Gutted.KEEPS_NO_FLUSHED_MEMTABLE),
+            new Gutted("index.BatchCheck", "disagreement")),
     /** The leader's own findings are judged, so no answer is wrong. */
     WRONG_INDEX_IS_LEFT_ALONE(
             Fault.FRONT_HAS_A_WRONG_INDEX,
@@ -150,21 +140,11 @@ enum Bug {
     /** One call of it begins with {@link BugPlanter#stallOnce}. */
     record Stalled(String type, String method) implements Change {}
 
-    /** It does nothing if this argument, counted from 0, is this text. It must return nothing. */
-    record Skipped(String type, String method, int argument, String text) implements Change {}
-
     /** It returns what a static method of {@link BugPlanter} does. */
     record Replaced(String type, String method, String by) implements Change {}
 
     /** It does nothing but return this number, or null. */
     record Gutted(String type, String method, long result) implements Change {
-        /** No bug. Otherwise memory answers for the index's files through most of a short round, and hides a bug in them. */
-        static final Gutted KEEPS_NO_FLUSHED_MEMTABLE =
-                new Gutted("index.memtable.MemtableList", "heapBytes", Long.MAX_VALUE);
-
-        /** Otherwise the first key that commits twice has the nodes rebuild their indexes, and answer nothing meanwhile. */
-        static final Gutted PASSES_EVERY_AUDIT = new Gutted("index.ContentCheck", "requireDigest");
-
         Gutted(String type, String method) {
             this(type, method, 0);
         }

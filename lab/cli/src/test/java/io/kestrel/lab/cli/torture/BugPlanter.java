@@ -112,7 +112,6 @@ public final class BugPlanter implements ClassFileTransformer {
                                         .invokevirtual(
                                                 type.thisClass().asSymbol(), preceded.by(), ConstantDescs.MTD_void));
                     case Bug.Repeated _ -> repeat(type, change);
-                    case Bug.Skipped skipped -> precede(type, change, code -> returnIfItIs(skipped, code));
                     case Bug.Stalled _ ->
                         precede(
                                 type,
@@ -190,16 +189,6 @@ public final class BugPlanter implements ClassFileTransformer {
                         type,
                         ClassTransform.transformingMethodBodies(
                                 method -> method.methodName().equalsString(change.method()), callFirst));
-    }
-
-    private static void returnIfItIs(Bug.Skipped skipped, CodeBuilder code) {
-        code.loadConstant(skipped.text())
-                .aload(code.parameterSlot(skipped.argument()))
-                .invokevirtual(
-                        ConstantDescs.CD_String,
-                        "equals",
-                        MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object))
-                .ifThen(CodeBuilder::return_);
     }
 
     private static void onlyReturn(CodeBuilder code, TypeKind kind, long result) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -19,12 +18,7 @@ class PlantedRaces {
         PlantedBugTest.assertIsCaught(Bug.ENDED_EPOCH_DECLINES, folder);
     }
 
-    /** The stalled round has a batch of its own, whose loss voids its verdicts. See journal/intermittent-tests.md. */
     @Test
-    @EnabledIfSystemProperty(
-            named = "missed",
-            matches = "true",
-            disabledReason = "it is expected to fail: no episode reaches this bug. -Dmissed=true runs it")
     void theRunCatchesAnEndedEpochThatKnowsALostKey(@TempDir Path folder) throws IOException, ClassNotFoundException {
         PlantedBugTest.assertIsCaught(Bug.ENDED_EPOCH_KNOWS_A_LOST_KEY, folder);
     }

@@ -117,6 +117,13 @@ final class Calls {
         return committed;
     }
 
+    /** Unlike others, it is not dropped if it has only been refused. */
+    void sendUntilJudged(Door first, Exchange exchange, Dice dice) {
+        attempt(exchange, first, TIMEOUT);
+        while (!exchange.isSettled() && !givingUp) settle(exchange, dice);
+        record(exchange);
+    }
+
     /** One attempt, after which the caller must {@link #settle} and {@link #record} the exchange. */
     boolean attempt(Exchange exchange, Door door, Duration timeout) {
         long sentAt = history.now();

@@ -27,6 +27,7 @@ final class Cards {
     /** Of a card that has a limit. A few loads reach it. */
     private static final int MOST_BALANCE = 100;
 
+    private final Doors doors;
     private final Calls calls;
     private final Vocabulary words;
     private final Readers readers;
@@ -35,6 +36,7 @@ final class Cards {
     private final String limited;
 
     Cards(Doors doors, Calls calls, Vocabulary words, Readers readers, HistoryWriter history) {
+        this.doors = doors;
         this.calls = calls;
         this.words = words;
         this.readers = readers;
@@ -75,6 +77,17 @@ final class Cards {
                         Thread::startVirtualThread))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** A rush whose charges are sure to meet in the window, once every index has the card's load. */
+    void overdrawInAGroup(Dice dice) {
+        String card = words.unique(ruled);
+        Append load = move(card, List.of(event(LOADED, card, MOST_BALANCE, dice)), dice);
+        calls.sendUntilJudged(doors.any(dice), new Exchange(load), dice);
+        for (String node : doors.nodes()) calls.read(doors.to(node, dice), Read.of(Selection.sum(Query.tagged(card))));
+        List<Append> charges =
+                dice.several(6, 6, () -> move(card, List.of(event(CHARGED, card, MOST_AMOUNT, dice)), dice));
+        calls.sendUntilJudged(doors.any(dice), new Exchange(new Group(Condition.NONE, charges), -1), dice);
     }
 
     private void readSums(Dice dice) {

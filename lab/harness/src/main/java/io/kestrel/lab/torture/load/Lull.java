@@ -68,6 +68,17 @@ public final class Lull implements AutoCloseable {
                 dice, dice.several(events, events, () -> words.event(dice, "Viewed", List.of())))));
     }
 
+    /** Its events have about so many bytes of data in all. */
+    public Order order(int events, int bytes) {
+        return new Order(new Exchange(words.append(
+                dice,
+                dice.several(
+                        events,
+                        events,
+                        () -> Event.of("Viewed")
+                                .withData(words.unique("torture/") + "/" + "x".repeat(bytes / events))))));
+    }
+
     /** It is Declined, and since its key was never sent before, the log records nothing of that. */
     public Order orderBeyondItsLimit() {
         String tag = words.unique("none:");

@@ -25,6 +25,10 @@ import java.util.function.Predicate;
 public final class Probes {
     private static final int SEATS = 20;
     private static final int TAGS = 50;
+    private static final int STEPS_INTO_THE_FILES = 16;
+
+    /** For each step. All steps together have twice the tags that a tiny index keeps in memory. */
+    private static final int BULKY_EVENTS = 5;
 
     private final Doors doors;
     private final Calls calls;
@@ -73,6 +77,35 @@ public final class Probes {
             List<Selection> counts = dice.several(TAGS, TAGS, () -> Selection.count(Query.tagged(words.anyTag(dice))));
             calls.read(doors.to(node, dice), new Read(counts, Consistency.ANY));
         }
+    }
+
+    /**
+     * Makes sales, and lets other events push them out of a tiny index's memory. Meanwhile it keeps asking each node for their keys
+     * and tags, so that the filters and summaries of the index's files must answer too, however short the round was.
+     */
+    public void followSalesIntoTheFiles() {
+        var dice = new Dice(0);
+        List<String> keys = new ArrayList<>();
+        List<Selection> counts = new ArrayList<>();
+        for (int step = 0; step < STEPS_INTO_THE_FILES; step++) {
+            String seat = words.unique("aged:");
+            Append sale =
+                    words.append(dice, dice.several(SEATS, SEATS, () -> words.event(dice, "Sold", List.of(seat))));
+            List<Event> others = dice.several(BULKY_EVENTS, BULKY_EVENTS, () -> bulkyEvent(dice));
+            keys.add(sale.key());
+            counts.add(Selection.count(Query.tagged(seat)));
+            for (Append append : List.of(sale, words.append(dice, others))) calls.send(new Exchange(append), dice);
+            for (String node : doors.nodes()) {
+                Door door = doors.to(node, dice);
+                if (calls.read(door, new Read(List.copyOf(counts), Consistency.FRESH))
+                        .isEmpty()) continue;
+                keys.forEach(key -> calls.lookUp(door, key, Consistency.ANY));
+            }
+        }
+    }
+
+    private Event bulkyEvent(Dice dice) {
+        return words.event(dice, "Viewed", dice.several(TAGS, TAGS, () -> words.unique("bulk:") + "x".repeat(500)));
     }
 
     /**

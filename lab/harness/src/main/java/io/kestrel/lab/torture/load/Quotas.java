@@ -108,10 +108,18 @@ final class Quotas {
         var rule = new Rule(words.unique("last-") + "-few", tag, false, List.of("Sold"), List.of(), 1);
         if (!keepers.getFirst().apply(RuleChange.set(rule), dice)) return;
         var order = new Exchange(words.append(dice, dice.several(2, 2, () -> words.event(dice, "Sold", List.of(tag)))));
-        calls.attempt(order, doors.to(node, dice), Calls.TIMEOUT);
-        // An order that has only been refused has not met the rule.
-        while (!order.isSettled() && !calls.isGivingUp()) calls.settle(order, dice);
-        calls.record(order);
+        calls.sendUntilJudged(doors.to(node, dice), order, dice);
+    }
+
+    /** A rush whose buyers are sure to meet in the window, even if the leader takes calls one by one. */
+    void overdrawInAGroup(Dice dice) {
+        String tag = words.unique(limited);
+        List<Append> sales = dice.several(
+                8,
+                8,
+                () -> words.append(dice, List.of(words.event(dice, "Sold", List.of(tag))))
+                        .within(limitOn(tag, 4, dice)));
+        calls.sendUntilJudged(doors.any(dice), new Exchange(new Group(Condition.NONE, sales), -1), dice);
     }
 
     /** One or two tags, of which some have limits, some rules and some both. A few have a condition too. */

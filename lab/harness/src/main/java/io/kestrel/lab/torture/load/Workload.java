@@ -64,6 +64,7 @@ public final class Workload implements AutoCloseable {
     private final AtomicInteger workersUnderWay = new AtomicInteger();
     private volatile boolean consuming = true;
     private @Nullable Quotas quotas;
+    private @Nullable Cards cards;
     private final List<Subscription> neverRead = new ArrayList<>();
     private final AtomicInteger errandsUnderWay = new AtomicInteger();
     private final AtomicInteger subscribersUnderWay = new AtomicInteger();
@@ -110,7 +111,8 @@ public final class Workload implements AutoCloseable {
         if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
         if (hasFollowUps()) pace(varied / 8, new Holds(calls, words, history)::raceAnExpiry);
         if (!edition.includes(Edition.V7)) return;
-        chargeCards(varied / 8, new Cards(doors, calls, words, readers, history));
+        cards = new Cards(doors, calls, words, readers, history);
+        chargeCards(varied / 8, cards);
         startConsumers(earlierEvents);
     }
 
@@ -235,10 +237,13 @@ public final class Workload implements AutoCloseable {
      * Gives each node the calls that the load draws so seldom that a short round may have none. They settle with the load, and
      * draw from none of the round's dice.
      */
-    public void makeRareCalls() {
+    public void makeRareCalls(boolean indexesAreTiny) {
+        if (indexesAreTiny) spawn(errandsUnderWay, probes()::followSalesIntoTheFiles);
+        if (cards instanceof Cards charged) spawn(errandsUnderWay, () -> charged.overdrawInAGroup(new Dice(0)));
         for (Door door : doors.overHttp()) spawn(errandsUnderWay, () -> probes().sendAGroup(door, new Dice(0)));
         if (!(quotas instanceof Quotas started)) return;
         for (String node : doors.nodes()) spawn(errandsUnderWay, () -> started.overdrawANewRule(node, new Dice(0)));
+        spawn(errandsUnderWay, () -> started.overdrawInAGroup(new Dice(0)));
     }
 
     /** Starts nothing new, and gives all that is under way this long to get a final answer. */

@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,9 @@ public final class StallAgent {
 
     private record Order(String methods, AtomicInteger callsSpared, Path heldMarker) {}
 
-    private static volatile @Nullable Order current;
+    /** By their lines. */
+    private static final Map<String, Order> ORDERS = new ConcurrentHashMap<>();
+
     private static volatile @Nullable Instrumentation instrumentation;
 
     private final Path folder;
@@ -45,11 +50,16 @@ public final class StallAgent {
 
     /** Each method of a changed class begins with this. */
     public static void onEntry(String method) {
-        Order order = current;
-        if (order == null || !method.startsWith(order.methods) || order.callsSpared.getAndDecrement() != 0) return;
+        if (ORDERS.isEmpty()) return;
+        for (Order order : ORDERS.values()) {
+            if (method.startsWith(order.methods) && order.callsSpared.getAndDecrement() == 0) hold(order, method);
+        }
+    }
+
+    private static void hold(Order order, String method) {
         write(order.heldMarker, Thread.currentThread().getName() + " in " + method);
         boolean interrupted = false;
-        while (order.equals(current)) interrupted |= !sleep();
+        while (ORDERS.containsValue(order)) interrupted |= !sleep();
         if (interrupted) Thread.currentThread().interrupt();
     }
 
@@ -66,13 +76,23 @@ public final class StallAgent {
     }
 
     private void obey(String text) throws UnmodifiableClassException {
-        current = null;
-        if (text.isEmpty()) return;
-        String[] words = text.split(" ", 3);
+        List<String> lines = text.lines().toList();
+        ORDERS.keySet().retainAll(lines);
+        for (String line : lines) {
+            if (!ORDERS.containsKey(line)) arm(line);
+        }
+    }
+
+    private void arm(String line) throws UnmodifiableClassException {
+        String[] words = line.split(" ", 3);
         String methods = ROOT + words[1];
         addEntryCalls(methods);
-        current = new Order(
-                methods, new AtomicInteger(Integer.parseInt(words[2])), ThreadStall.heldMarker(folder, words[0]));
+        ORDERS.put(
+                line,
+                new Order(
+                        methods,
+                        new AtomicInteger(Integer.parseInt(words[2])),
+                        ThreadStall.heldMarker(folder, words[0])));
         write(ThreadStall.armedMarker(folder, words[0]), "");
     }
 

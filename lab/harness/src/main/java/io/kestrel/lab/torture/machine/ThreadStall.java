@@ -14,7 +14,7 @@ import java.util.jar.Manifest;
 
 /** An order to a node's {@link StallAgent} to hold one thread, until this is closed. The two talk through the machine's folder. */
 public final class ThreadStall implements AutoCloseable {
-    /** It holds a serial number, the methods and the calls to spare, or nothing. */
+    /** It has a line for each stall: a serial number, the methods and the calls to spare. */
     static final String ORDER = "stall";
 
     private static final Duration TIME_TO_ARM = Duration.ofSeconds(10);
@@ -51,7 +51,7 @@ public final class ThreadStall implements AutoCloseable {
      */
     static ThreadStall order(Path folder, String methods, int callsSpared) {
         var stall = new ThreadStall(folder);
-        write(folder, stall.serial + " " + methods + " " + callsSpared);
+        stall.replaceItsLine(stall.serial + " " + methods + " " + callsSpared + "\n");
         Patience.within(TIME_TO_ARM, () -> Files.exists(armedMarker(folder, stall.serial)));
         return stall;
     }
@@ -71,7 +71,19 @@ public final class ThreadStall implements AutoCloseable {
 
     @Override
     public void close() {
-        write(folder, "");
+        replaceItsLine("");
+    }
+
+    private void replaceItsLine(String line) {
+        synchronized (ThreadStall.class) {
+            try {
+                write(
+                        folder,
+                        Files.readString(folder.resolve(ORDER)).replaceAll("(?m)^" + serial + " .*\n", "") + line);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     private static void write(Path folder, String order) {
