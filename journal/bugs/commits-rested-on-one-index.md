@@ -47,9 +47,47 @@ The leader resolves every append, so fronts no longer take that work off it. An 
 without findings, takes a round trip more, and crosses the network once more. A costly condition is counted twice, one
 count after the other. There is one new peer call, in protocol 5.
 
+## The second fix: no unchecked file answers
+
+A wrong file still misled reads, and a sole voter's appends. There were three ways in. RocksDB checks a merge only
+against what it meant to write. Nobody read tag summaries back. And the mark `checked` spoke for whatever files the folder
+held.
+
+- `MergeCheck` merges the inputs again, with our own reader of tables, and compares each new table byte for byte. It runs
+  in RocksDB's call for a finished table, which comes before the merge is installed. It also asks the Bloom filter for each
+  key, as the check of a flush now does.
+- `RunCheck` reads each run of tag summaries back before it gets its name.
+- `FileRecord` has the size, hash and time of each file that has passed, and is synced before that file can answer. A
+  start that finds other tables drops the mark. The first audit now always covers the summaries and the filter of keys.
+- The node chooses its merges (`MergePlan`), by the rules of universal compaction, and runs them on Java threads. By
+  reading, a listener on RocksDB's own pool could hang the process's exit, and finds no classes under another loader.
+
+Options that lost, all by reasoning:
+
+- **A second index confirms each read.** Only this would cover memory too. But a replica that is cut off could no longer
+  read, each read from memory would take a round trip, and a sole voter would gain nothing.
+- **A digest for each table, which a merge keeps.** A merge drops replaced tails and rows, so the sums do not add up.
+- **Checking a merge once it is installed.** It would answer meanwhile.
+- **Hashing every file at each start.** That grows with the log.
+- **Trusting the files of `d09e3105`.** Their merges were never checked.
+
+`WrongIndexTest.itGivesNoWrongAnswerBeforeItsAuditEnds` was an expected failure. It, `norDoesASoleVoterSellTheSeatAgain`
+and `TagDirectoryTest.suchASummaryDoesNotAnswer…` were seen to fail with the checks switched off. `MergeCheckTest` has
+RocksDB merge with a wrong operator, and `RunTest` flips bits in a writer. `FileRecordTest` was seen to fail too. The tests of the scrubber and of
+disputes now enter their forged files in the record, or no start would let them answer.
+
+It costs an audit of the whole index at the upgrade from `d09e3105`. Each merge reads its inputs and outputs once more.
+Each flush and each merged table costs a small synced file. A folder that was copied without its times has its index
+read once.
+
 ## What stays open
 
-- Reads are answered from one index. A decision that reads a seat as free there, and guards only what follows its
-  read's head, can still sell it twice, unless a rule or a condition from position 0 covers the seat.
+- **Memtables and the caches on the heap answer reads unchecked.** A decision that reads a seat as free there, and guards
+  only what follows its read's head, can still sell it twice, unless a rule or a condition from position 0 covers the
+  seat. `FlippedBitTest.aMemtableThatHasChangedHidesNoSale` is expected to fail.
+- That a merge has left out a stretch between or after its tables is known only as it ends, a moment after RocksDB has
+  installed it.
+- A program that rewrites a file with right checksums, and sets its time back, is found only by the audit.
+- The leader's serial step has no second check.
 - One index decides on a sole voter, beside voters of the previous release, while no other voter has an index, and for
   an append that is too large for every other voter's heap.

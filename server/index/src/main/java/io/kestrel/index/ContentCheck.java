@@ -13,6 +13,7 @@ import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.rocks.CheckedMark;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.IndexScrubber;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
@@ -124,6 +125,7 @@ public final class ContentCheck {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        FileRecord.ofAllIn(folder);
         CheckedMark.putIn(folder);
     }
 
@@ -136,7 +138,6 @@ public final class ContentCheck {
         requireThat(codedTypes == checkpoint.typeCodesAssigned(), "it has a code for a type with no events");
     }
 
-    /** It must start no merge, which would take tables away. */
     private static List<LiveFileMetaData> tablesIn(Path folder, IndexOptions options) {
         try (var store = RocksStore.readOnly(folder, options)) {
             return store.call(RocksDB::getLiveFilesMetaData);

@@ -126,11 +126,12 @@ public final class EventIndex implements AutoCloseable {
     /** For a log that does not begin at position 1: {@code origin} is the head that its first batch follows. */
     public static EventIndex open(Path folder, IndexOptions options, SyncedLog log, ChainHead origin) {
         IndexFolder.prepare(folder);
-        var store = new RocksStore(folder, options);
+        var store = RocksStore.inUse(folder, options);
         EventIndex index = openWithoutFlushing(store, options, log, origin);
         try {
             index.checked = CheckedMark.isIn(folder);
             if (index.files.checkpoint() == null) index.markChecked();
+            if (!index.checked) index.summaries.dropUnlessWhole();
         } catch (RuntimeException e) {
             index.close(false);
             throw e;
@@ -144,6 +145,7 @@ public final class EventIndex implements AutoCloseable {
         var rewriter = new FileRewriter(new OutdatedFiles(store), index.flusher::stopIfTheDiskHasFailed);
         index.rewriter = rewriter;
         var _ = index.failure.thenRun(rewriter::stop);
+        var _ = index.failure.thenRun(store::stopMerging);
         rewriter.start();
         return index;
     }
@@ -151,7 +153,7 @@ public final class EventIndex implements AutoCloseable {
     /** Leaves it to the caller to drive the {@link #flusher()}, as a simulation does. */
     static EventIndex openWithoutFlushing(Path folder, IndexOptions options, SyncedLog log, ChainHead origin) {
         IndexFolder.prepare(folder);
-        return openWithoutFlushing(new RocksStore(folder, options), options, log, origin);
+        return openWithoutFlushing(RocksStore.inUse(folder, options), options, log, origin);
     }
 
     public static EventIndex openWithoutFlushing(
@@ -351,7 +353,7 @@ public final class EventIndex implements AutoCloseable {
         return database.verifyFile(number);
     }
 
-    /** False if an earlier release has written to the files, which it did unchecked, and they have had no audit since. */
+    /** False if a start has found files that this release had not checked, and they have had no audit since. */
     public boolean isChecked() {
         return checked;
     }

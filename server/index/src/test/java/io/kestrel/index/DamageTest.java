@@ -68,10 +68,9 @@ class DamageTest {
     @Test
     void aScrubFindsDamageBehindTheCacheAndNothingIsAnsweredAfterwards() throws IOException {
         try (var index = open(sound())) {
-            ((RocksStore) index.database()).call(rocks -> {
-                rocks.pauseBackgroundWork();
-                return true;
-            });
+            var store = (RocksStore) index.database();
+            store.stopMerging();
+            Waiting.until("no merge runs", () -> !store.isMerging());
             history.batches.forEach(index::verifyAgainst);
             var bytesRead = new AtomicLong();
             index.verify(bytesRead::addAndGet);

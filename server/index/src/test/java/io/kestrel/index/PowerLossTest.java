@@ -209,10 +209,9 @@ class PowerLossTest {
     }
 
     private static void pauseCompaction(EventIndex index) {
-        ((RocksStore) index.database()).call(rocks -> {
-            rocks.pauseBackgroundWork();
-            return true;
-        });
+        var store = (RocksStore) index.database();
+        store.stopMerging();
+        Waiting.until("no merge runs", () -> !store.isMerging());
     }
 
     private void flushMemtables(EventIndex index, int memtables) {

@@ -16,6 +16,7 @@ import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.tags.Boundary;
 import io.kestrel.index.tags.RunWriter;
 import io.kestrel.index.tags.Span;
@@ -305,6 +306,32 @@ class TagDirectoryTest {
     @ParameterizedTest
     @CsvSource({"0, lack", "2, differ"})
     void theAuditFindsASummaryThatIsMissingOrDoubledUnderRightChecksums(int times, String fault) throws IOException {
+        miscountAShow(times);
+        FileRecord.ofAllIn(folder);
+
+        assertThat(new ClosedIndexCheck(folder).problems())
+                .singleElement()
+                .asString()
+                .contains(fault, "show:1");
+        try (var index = open(TINY)) {
+            assertThatThrownBy(() -> audit(index))
+                    .isInstanceOf(DamagedIndexException.class)
+                    .hasMessageContaining("show:1");
+            assertThatThrownBy(() -> summarize(index.view(), "show:1")).isInstanceOf(DamagedIndexException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void suchASummaryDoesNotAnswerBeforeAnAuditEither(int times) throws IOException {
+        miscountAShow(times);
+
+        try (var index = open(TINY)) {
+            requireRightAndHealing(index);
+        }
+    }
+
+    private void miscountAShow(int times) throws IOException {
         flushAndClose(10);
         putInPlace(Map.of());
         try (var index = open(TINY)) {
@@ -317,17 +344,6 @@ class TagDirectoryTest {
                 writer.copy(Integer.MAX_VALUE);
                 writer.finish();
             }
-        }
-
-        assertThat(new ClosedIndexCheck(folder).problems())
-                .singleElement()
-                .asString()
-                .contains(fault, "show:1");
-        try (var index = open(TINY)) {
-            assertThatThrownBy(() -> audit(index))
-                    .isInstanceOf(DamagedIndexException.class)
-                    .hasMessageContaining("show:1");
-            assertThatThrownBy(() -> summarize(index.view(), "show:1")).isInstanceOf(DamagedIndexException.class);
         }
     }
 

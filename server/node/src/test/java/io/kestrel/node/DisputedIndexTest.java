@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
@@ -61,6 +62,8 @@ class DisputedIndexTest {
             });
             for (Path file : summaries) Files.delete(file);
         }
+        // As if the fault had passed every check of its node.
+        FileRecord.ofAllIn(index);
         nodes.start("n1");
         await(() -> nodes.status("n1").ready());
     }

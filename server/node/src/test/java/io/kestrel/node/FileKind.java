@@ -62,6 +62,7 @@ enum FileKind {
     INDEX_OPTIONS(Worth.NONE, "index/OPTIONS-[0-9]+"),
     INDEX_EXCUSED(Worth.NONE, "index/excused"),
     INDEX_CHECKED(Worth.NONE, "index/(checked|disputed)"),
+    INDEX_RECORD(Worth.NONE, "index/checked-files(\\.new)?"),
     INDEX_AUDIT_PLACE(Worth.NONE, "index/(audit|tags)-place(\\.new)?"),
     INDEX_LOCK(Worth.NONE, "index/LOCK"),
     /** It stays empty, since files are ingested whole. */

@@ -10,12 +10,16 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Query;
 import io.kestrel.model.Selection;
 import io.kestrel.model.Verification;
@@ -57,6 +61,7 @@ class WrongIndexTest {
     @EnumSource
     void theScrubberFindsIt(Fault fault) {
         makeIndexWith(fault);
+        passItsFilesAsChecked();
         try (var node = new ScriptedNode(folder, scrubbingAt(128 << 20)).committingAtOnce()) {
             ScriptedNode.await(() -> node.node.state().indexer().rebuilds() == 1);
         }
@@ -66,6 +71,7 @@ class WrongIndexTest {
     @EnumSource
     void verifyFindsIt(Fault fault) {
         makeIndexWith(fault);
+        passItsFilesAsChecked();
         try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
             assertThat(verify(node).toString()).contains("not those of the log");
 
@@ -134,6 +140,7 @@ class WrongIndexTest {
     @Test
     void aRunningNodeFindsSuchAFilterAndThenTheSeat(@TempDir Path scratch) throws Exception {
         hideASeat(scratch);
+        passItsFilesAsChecked();
 
         try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
             verify(node);
@@ -209,18 +216,43 @@ class WrongIndexTest {
         }
     }
 
-    /** The file is forged after this release has checked it. A bit that flips within a merge, between two checks, leaves the same. */
     @Test
     void itGivesNoWrongAnswerBeforeItsAuditEnds(@TempDir Path scratch) throws Exception {
         hideASeat(scratch);
 
         try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
             ScriptedNode.await(() -> node.store().status().ready());
-            var sales =
-                    node.read(Selection.events(Query.tagged("seat:A1"))).first().events();
-
-            assumeFalse(sales.isEmpty(), "expected failure: a wrong index hides a sale until its audit ends");
+            assertThat(salesOf("seat:A1", node)).isEqualTo(1);
         }
+    }
+
+    @Test
+    void norDoesASoleVoterSellTheSeatAgain() throws IOException {
+        sellSeats();
+        try (var store = new RocksStore(folder.resolve("index"), IndexOptions.TINY);
+                var summaries = Files.newDirectoryStream(folder.resolve("index"), "*.tags")) {
+            store.call(rocks -> {
+                rocks.delete(Name.tag("seat:A1").bytes);
+                rocks.compactRange();
+                return true;
+            });
+            for (Path file : summaries) Files.delete(file);
+        }
+
+        try (var node = new ScriptedNode(folder, scrubbingAt(1)).committingAtOnce()) {
+            ScriptedNode.await(() -> node.store().status().ready());
+            var again = Append.of(Event.of("Sold", "seat:A1")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")));
+            assertThat(node.store()
+                            .append(Group.of(again), ScriptedNode.caller())
+                            .join())
+                    .singleElement()
+                    .isInstanceOf(AppendResult.Conflict.class);
+        }
+    }
+
+    /** So that no start finds the fault. */
+    private void passItsFilesAsChecked() {
+        FileRecord.ofAllIn(folder.resolve("index"));
     }
 
     private boolean isChecked() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.RocksStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ final class WrongIndex {
             });
         }
         dropTagSummaries(dataFolder.resolve("index"));
+        FileRecord.ofAllIn(dataFolder.resolve("index"));
         stallTheScrubber(dataFolder.resolve("scrub-place"));
     }
 

@@ -139,6 +139,14 @@ public final class TypeCounts {
         }
     }
 
+    /** Of all that it says. */
+    public long digest() {
+        long digest = second + sums.digest();
+        for (int row = 0; row < size; row++)
+            digest = ContentDigest.join(ContentDigest.ofPosting(digest, lasts[row], codes[row]), counts[row]);
+        return digest;
+    }
+
     public boolean sameAs(TypeCounts other) {
         return second == other.second
                 && sums.sameAs(other.sums)

@@ -3,6 +3,7 @@ package io.kestrel.index.keys;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.NameTable;
 import io.kestrel.index.keys.Partition.PageFile;
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
 import java.io.IOException;
@@ -48,9 +49,15 @@ final class FilterFiles {
 
     private final Path index;
     private final Path folder;
+    private final CheckedFiles checked;
     private @Nullable FileStore disk;
 
     FilterFiles(Path index) {
+        this(index, CheckedFiles.UNRECORDED);
+    }
+
+    FilterFiles(Path index, CheckedFiles checked) {
+        this.checked = checked;
         this.index = index;
         this.folder = index.resolve("keys");
     }
@@ -65,6 +72,10 @@ final class FilterFiles {
 
     Path journal(long number) {
         return folder.resolve(number + ".journal");
+    }
+
+    boolean isChecked(Path file) {
+        return checked.has(file);
     }
 
     /** Pages, journals and their drafts. */
@@ -96,6 +107,7 @@ final class FilterFiles {
     }
 
     Manifest readManifest() throws IOException {
+        if (!isChecked(manifest())) throw new StreamedFile.DamagedException();
         List<byte[]> through = new ArrayList<>();
         List<SavedPage> pages = new ArrayList<>();
         StreamedFile.read(manifest(), MANIFEST, in -> {
@@ -116,7 +128,7 @@ final class FilterFiles {
     }
 
     void read(PageFile file, StreamedFile.Content<StreamedFile.Reader> content) throws IOException {
-        if (StreamedFile.read(page(file.number()), PAGE, content) != file.checksum())
+        if (!isChecked(page(file.number())) || StreamedFile.read(page(file.number()), PAGE, content) != file.checksum())
             throw new StreamedFile.DamagedException();
     }
 
@@ -159,7 +171,13 @@ final class FilterFiles {
     private int write(Path file, int kind, Runnable rest, StreamedFile.Content<StreamedFile.Writer> content)
             throws IOException {
         Disk.createDirectory(folder);
-        return StreamedFile.write(file, kind, rest, content);
+        return StreamedFile.write(
+                file,
+                kind,
+                rest,
+                content,
+                checked,
+                kind == JOURNAL ? CheckedFiles.Saved.WITH_ITS_FLUSH : CheckedFiles.Saved.NOW);
     }
 
     void deleteAll() throws IOException {

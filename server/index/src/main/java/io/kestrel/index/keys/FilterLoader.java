@@ -108,7 +108,8 @@ final class FilterLoader implements AutoCloseable {
     private long replay(long number) throws IOException {
         try {
             Journal journal = files.checkJournal(number);
-            if (reached.contains(journal.from())) {
+            // That of a flush which was cut short is not in the record.
+            if (reached.contains(journal.from()) && files.isChecked(files.journal(number))) {
                 files.replay(number, new Partitions(loaded));
                 reached.add(journal.to());
                 replayed.add(journal);

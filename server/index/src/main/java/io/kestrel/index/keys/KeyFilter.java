@@ -74,7 +74,7 @@ public final class KeyFilter implements DerivedStructure {
     /** @param checkpoint where RocksDB's files end */
     public KeyFilter(IndexStore database, IndexOptions options, IndexCheckpoint checkpoint) {
         this.database = database;
-        this.files = new FilterFiles(database.folder());
+        this.files = new FilterFiles(database.folder(), database.checkedFiles());
         this.isSaved = Files.isDirectory(database.folder());
         try {
             var found = files.numbered();

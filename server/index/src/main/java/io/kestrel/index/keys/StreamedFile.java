@@ -1,5 +1,6 @@
 package io.kestrel.index.keys;
 
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PageCache;
 import java.io.IOException;
@@ -36,7 +37,14 @@ final class StreamedFile {
      *
      * @param afterEachSync may rest
      */
-    static int write(Path file, int kind, Runnable afterEachSync, Content<Writer> content) throws IOException {
+    static int write(
+            Path file,
+            int kind,
+            Runnable afterEachSync,
+            Content<Writer> content,
+            CheckedFiles checked,
+            CheckedFiles.Saved when)
+            throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         int checksum;
         try (FileChannel channel = Disk.openForWriting(draft)) {
@@ -49,7 +57,7 @@ final class StreamedFile {
             if (Disk.isFull(e)) Disk.deleteTree(draft);
             throw e;
         }
-        Disk.rename(draft, file);
+        checked.publish(draft, file, when);
         Disk.syncDirectory(Objects.requireNonNull(file.getParent()));
         PageCache.forget(file);
         return checksum;

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * An empty file which says that an index began empty or has passed an audit, and that each file was checked that has been written
- * since. Its loss costs one audit. Another takes its place while the index is disputed.
+ * An empty file which says that the files in the {@link FileRecord} began as an empty index or have passed an audit. Its loss costs
+ * one audit. Another takes its place while the index is disputed.
  */
 public final class CheckedMark {
     private static final String NAME = "checked";
@@ -65,6 +65,11 @@ public final class CheckedMark {
     /** An earlier release leaves the mark and the {@link AuditPlace} where they are. So this must come before RocksDB replaces that release's settings. */
     static void dropIfOutdated(Path folder) {
         if (!(isIn(folder) || AuditPlace.isIn(folder)) || lastWriterCheckedItsFiles(folder)) return;
+        dropFrom(folder);
+    }
+
+    /** With the {@link AuditPlace}. */
+    static void dropFrom(Path folder) {
         try {
             Disk.deleteTree(folder.resolve(NAME));
             AuditPlace.dropFrom(folder);

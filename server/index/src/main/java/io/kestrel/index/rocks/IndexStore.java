@@ -86,6 +86,10 @@ public interface IndexStore extends AutoCloseable {
 
     Path folder();
 
+    default CheckedFiles checkedFiles() {
+        return CheckedFiles.UNRECORDED;
+    }
+
     /** Each is one look-up, or one step of a scan. */
     default PendingReads pendingReads() {
         return PendingReads.UNWATCHED;

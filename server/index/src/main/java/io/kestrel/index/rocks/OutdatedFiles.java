@@ -1,22 +1,21 @@
 package io.kestrel.index.rocks;
 
 import io.kestrel.index.encoding.ControlValues;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.rocksdb.TableProperties;
 
 /**
@@ -38,38 +37,29 @@ public final class OutdatedFiles {
 
     /** Merges come first, since flushes wait for them. They share one cap on their writes with this. */
     public boolean mustGiveWay() {
-        return store.call(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
+        return store.isMerging();
     }
 
     /**
      * Has RocksDB replace one file by another with the same entries, in one atomic step. Returns whether any is left.
      *
-     * @throws java.io.UncheckedIOException if that cannot be done now. The file then goes to the back of the queue.
+     * @throws UncheckedIOException if that cannot be done now. The file then goes to the back of the queue.
      */
     public boolean rewriteOne() {
         Deque<String> left = names();
         String name = left.poll();
         if (name == null) return false;
         left.add(name);
-        store.call(rocks -> {
-            for (LiveFileMetaData file : rocks.getLiveFilesMetaData())
-                if (nameOf(file.fileName()).equals(name)) rewrite(rocks, file);
-            return true;
+        store.merges.run((live, running) -> {
+            if (!running.isEmpty()) throw new UncheckedIOException(new IOException("a merge has begun"));
+            for (LiveFileMetaData file : live) {
+                if (nameOf(file.fileName()).equals(name) && !needsItsBlocks(file))
+                    return Optional.of(MergePlan.rewriting(file, live));
+            }
+            return Optional.empty();
         });
         left.removeLast();
         return !left.isEmpty();
-    }
-
-    private void rewrite(RocksDB rocks, LiveFileMetaData file) throws RocksDBException {
-        try (var options = new CompactionOptions()) {
-            if (needsItsBlocks(file)) return;
-            options.setCompression(CompressionType.LZ4_COMPRESSION);
-            rocks.compactFiles(options, List.of(file.fileName()), file.level(), 0, null);
-        } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) throw e;
-            // Also if a merge has taken the file meanwhile, or the store is closing.
-            throw RocksErrors.asIoFailure(e);
-        }
     }
 
     /** Rules that begin with a large value would join the block before them, so their file is left to a merge. */

@@ -6,12 +6,13 @@ import io.kestrel.index.encoding.ControlValues;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -34,10 +35,8 @@ final class RocksSettings implements AutoCloseable {
     /** A partition of a filter or of a block index. One that is not cached then costs one page of the disk. */
     static final int METADATA_BLOCK_BYTES = 4096;
 
-    /** Each file of a flush counts as a run, though a look-up asks only one of them. */
-    private static final int MAX_SORTED_RUNS = 20;
     /** A run can be cut into several files only if it has a level to itself. */
-    private static final int LEVELS = 24;
+    static final int LEVELS = 24;
 
     /** For the log's segments, the peers and the runtime. */
     private static final int FILES_OF_OTHERS = 1280;
@@ -73,14 +72,10 @@ final class RocksSettings implements AutoCloseable {
                 .setParanoidFileChecks(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setCompactionOptionsUniversal(tiering())
+                // See Merges.
+                .setDisableAutoCompactions(true)
                 .setNumLevels(LEVELS)
-                .setLevel0FileNumCompactionTrigger(MAX_SORTED_RUNS)
-                .setMaxSubcompactions(options.threads())
                 .setTargetFileSizeBase(options.fileBytes())
-                // One job is set aside for memtables. Of the rest, a merge that takes hours must leave one for new
-                // files.
-                .setMaxBackgroundJobs(1 + Math.max(2, options.threads()))
                 .setRateLimiter(compactionRate)
                 .setBytesPerSync(WRITE_BACK_BYTES)
                 // A start opens only some of the files, however many there are.
@@ -120,15 +115,13 @@ final class RocksSettings implements AutoCloseable {
                 : Integer.MAX_VALUE;
     }
 
-    void limitCompaction(long bytesPerSecond) {
-        compactionRate.setBytesPerSecond(bytesPerSecond);
+    /** Before the database is opened. */
+    void tell(AbstractEventListener listener) {
+        database.setListeners(List.of(own(listener)));
     }
 
-    private CompactionOptionsUniversal tiering() {
-        return own(new CompactionOptionsUniversal())
-                .setSizeRatio(20)
-                // Almost nothing is ever overwritten, so there is no space to win back by merging everything.
-                .setMaxSizeAmplificationPercent(Integer.MAX_VALUE / 100);
+    void limitCompaction(long bytesPerSecond) {
+        compactionRate.setBytesPerSecond(bytesPerSecond);
     }
 
     /** As text, since the Java classes lack the two checks of memory. */

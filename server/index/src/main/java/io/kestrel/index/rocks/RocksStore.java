@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,13 +20,10 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,13 +42,34 @@ public final class RocksStore implements IndexStore {
     final Path folder;
     final RocksSettings settings;
 
+    final Merges merges;
+    private final MergeThreads mergers;
     private final PendingReads pendingReads;
     private final StampedLock gate = new StampedLock();
     private final Set<RocksIterator> keptIterators = ConcurrentHashMap.newKeySet();
     private @Nullable RocksDB rocks;
     private boolean closed;
+    private volatile boolean disconnecting;
+
+    /** Null unless it is {@link #inUse}. */
+    private volatile @Nullable FileRecord record;
+
     private volatile @Nullable DamagedIndexException damage;
 
+    /** For an index that answers. It merges its tables, and keeps the {@link FileRecord}. */
+    public static RocksStore inUse(Path folder, IndexOptions options) {
+        var store = new RocksStore(folder, options);
+        try {
+            store.record = FileRecord.open(folder, store.call(RocksDB::getLiveFilesMetaData));
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
+        store.mergers.start();
+        return store;
+    }
+
+    /** For a check or a tool. It merges nothing, and any table that it writes costs the index an audit. */
     public RocksStore(Path folder, IndexOptions options) {
         this(folder, options, false);
     }
@@ -64,6 +83,9 @@ public final class RocksStore implements IndexStore {
         this.folder = folder;
         this.pendingReads = PendingReads.ofFilesIn(folder);
         this.settings = new RocksSettings(options);
+        this.merges = new Merges(this, options);
+        this.mergers = new MergeThreads(this, merges, options.threads());
+        settings.tell(merges);
         try {
             if (!readOnly) CheckedMark.dropIfOutdated(folder);
             rocks = readOnly ? connectToRead() : connect();
@@ -127,6 +149,28 @@ public final class RocksStore implements IndexStore {
     }
 
     @Override
+    public CheckedFiles checkedFiles() {
+        return Objects.requireNonNullElse(record, CheckedFiles.UNRECORDED);
+    }
+
+    FileRecord record() {
+        return Objects.requireNonNull(record);
+    }
+
+    public boolean isMerging() {
+        return merges.areRunning();
+    }
+
+    /** No further merge begins. */
+    public void stopMerging() {
+        mergers.stop();
+    }
+
+    boolean isDisconnecting() {
+        return disconnecting;
+    }
+
+    @Override
     public <T> T get(byte[] key, Decoder<T> decoder) {
         return call(open -> decoder.decode(lookUp(open, key)));
     }
@@ -168,19 +212,20 @@ public final class RocksStore implements IndexStore {
                 .toList();
     }
 
+    /** It takes no snapshot, for which a merge would keep entries that the {@link MergeCheck} does not expect. */
     @Override
     public boolean lookUpAgreesWithScan(byte[] key) {
-        return call(open -> {
-            org.rocksdb.Snapshot moment = open.getSnapshot();
-            try (var then = new ReadOptions(settings.scans);
-                    RocksIterator iterator = open.newIterator(then.setSnapshot(moment))) {
-                iterator.seek(key);
-                byte[] scanned = Arrays.equals(new Iterated(iterator).key(), key) ? iterator.value() : null;
-                return Arrays.equals(scanned, open.get(then, key));
-            } finally {
-                open.releaseSnapshot(moment);
-            }
-        });
+        byte[] before = scannedValue(key);
+        while (!Arrays.equals(before, getAll(List.of(key)).getFirst())) {
+            byte[] after = scannedValue(key);
+            if (Arrays.equals(before, after)) return false;
+            before = after;
+        }
+        return true;
+    }
+
+    private byte[] scannedValue(byte[] key) {
+        return scan(key, Cache.SPARE, found -> Arrays.equals(found.key(), key) ? found.value() : new byte[0]);
     }
 
     @Override
@@ -356,29 +401,29 @@ public final class RocksStore implements IndexStore {
     @Override
     public void ingest(List<String> files) {
         call(open -> {
-            try {
-                open.ingestExternalFile(files, settings.ingestion);
+            merges.whileNoneBegins(open, _ -> {
+                if (record instanceof FileRecord kept) kept.ingest(open, files, _ -> ingest(open, files));
+                else ingest(open, files);
                 return true;
-            } catch (RocksDBException e) {
-                if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) throw e;
-                throw RocksErrors.asIoFailure(e);
-            }
-        });
-    }
-
-    /** RocksDB only counts the failures of its own threads. It names the one that has stopped it to whoever next writes. */
-    @Override
-    public void requireNoFailedCompaction() {
-        call(open -> {
-            if (open.getLongProperty("rocksdb.background-errors") == 0) return true;
-            try (var nothing = new WriteBatch();
-                    var atOnce = new WriteOptions()) {
-                open.write(atOnce.setDisableWAL(true).setNoSlowdown(true), nothing);
-            } catch (RocksDBException e) {
-                if (RocksErrors.isFailedWrite(e)) throw e;
-            }
+            });
             return true;
         });
+        mergers.wake();
+    }
+
+    private boolean ingest(RocksDB open, List<String> files) throws RocksDBException {
+        try {
+            open.ingestExternalFile(files, settings.ingestion);
+            return true;
+        } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) throw e;
+            throw RocksErrors.asIoFailure(e);
+        }
+    }
+
+    @Override
+    public void requireNoFailedCompaction() {
+        merges.requireNoFailedWrite();
     }
 
     @Override
@@ -396,7 +441,9 @@ public final class RocksStore implements IndexStore {
         try {
             if (closed) throw new IndexClosedException();
             disconnect();
+            disconnecting = false;
             rocks = connect();
+            if (record instanceof FileRecord kept) kept.follow(rocks);
             return check.decode(rocks.get(key));
         } catch (RocksDBException e) {
             throw translate(e);
@@ -432,6 +479,7 @@ public final class RocksStore implements IndexStore {
         long stamp = gate.readLock();
         try {
             if (rocks != null) {
+                disconnecting = true;
                 rocks.cancelAllBackgroundWork(false);
                 // It notices that only once its buffer is written. The flusher sets the cap again after a reopening.
                 settings.limitCompaction(UNCAPPED_BYTES_PER_SECOND);
@@ -451,11 +499,13 @@ public final class RocksStore implements IndexStore {
 
     @Override
     public void close() {
+        mergers.stop();
         long stamp = lockToDisconnect();
         try {
             closed = true;
             disconnect();
             settings.close();
+            if (record instanceof FileRecord kept) kept.saveIfOwed();
         } finally {
             gate.unlockWrite(stamp);
         }

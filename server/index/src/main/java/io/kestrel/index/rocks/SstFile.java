@@ -35,7 +35,7 @@ final class SstFile implements SortedFile {
             reader.open(file);
             reader.verifyChecksum();
         }
-        return TableFile.read(Path.of(file), table -> scan.over(new TableEntries(table)));
+        return TableFile.read(Path.of(file), table -> scan.over(TableEntries.askingTheFilter(table)));
     }
 
     static <T> T read(String file, RocksSettings settings, byte[] firstKey, IndexStore.Scan<T> scan)

@@ -100,9 +100,23 @@ final class TableBlock {
         bytes.get(valueAt, value.resize(at - valueAt), 0, at - valueAt);
     }
 
-    /** Compares this entry's key with another. */
-    int compareTo(ReusedBytes other) {
-        return Arrays.compareUnsigned(key.array(), 0, key.length(), other.array(), 0, other.length());
+    int valueBytes() {
+        return at - valueAt;
+    }
+
+    /** Whether the other's whole value lies at this offset of this one's. */
+    boolean hasValueOf(TableBlock other, int offset) {
+        int from = valueAt + offset;
+        return bytes.hasArray() && other.bytes.hasArray()
+                ? Arrays.equals(
+                        bytes.array(), from, from + other.valueBytes(), other.bytes.array(), other.valueAt, other.at)
+                : bytes.slice(from, other.valueBytes()).equals(other.value());
+    }
+
+    /** Compares this entry's key, without its last bytes, with another. */
+    int compareTo(ReusedBytes other, int suffixBytes) {
+        return Arrays.compareUnsigned(
+                key.array(), 0, Math.max(0, key.length() - suffixBytes), other.array(), 0, other.length());
     }
 
     private boolean isAtEnd() {

@@ -7,12 +7,14 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.Varints;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +28,7 @@ import org.rocksdb.RocksDBException;
  * The blocks of a RocksDB table, read without RocksDB. Only checks do that, for which its iterator costs five times as much: no
  * answer comes from here. Checksums are left to RocksDB. For one thread.
  */
-final class TableFile {
+final class TableFile implements Closeable {
     interface Use<T> {
         T of(TableFile table) throws RocksDBException;
     }
@@ -50,20 +52,26 @@ final class TableFile {
     private final long fileBytes;
     private final List<Room> rooms = new ArrayList<>();
 
-    private TableFile(FileChannel file) throws IOException {
+    private TableFile(long fileBytes, FileChannel file) {
         this.file = file;
-        this.fileBytes = file.size();
+        this.fileBytes = fileBytes;
+    }
+
+    /** If it is malformed, its use may also throw {@link IndexOutOfBoundsException} or {@link LZ4Exception}. */
+    static TableFile open(Path path) throws IOException {
+        return new TableFile(Files.size(path), FileChannel.open(path));
+    }
+
+    @Override
+    public void close() throws IOException {
+        rooms.forEach(Room::free);
+        file.close();
     }
 
     /** @throws DamagedIndexException if it is not laid out as the index's tables are */
     static <T> T read(Path path, Use<T> use) throws RocksDBException {
-        try (FileChannel file = FileChannel.open(path)) {
-            var table = new TableFile(file);
-            try {
-                return use.of(table);
-            } finally {
-                table.rooms.forEach(Room::free);
-            }
+        try (TableFile table = open(path)) {
+            return use.of(table);
         } catch (IndexOutOfBoundsException | LZ4Exception e) {
             throw new DamagedIndexException(path + " is malformed", e);
         } catch (IOException e) {
@@ -93,6 +101,11 @@ final class TableFile {
     int property(String name) {
         TableBlock entry = find(requiredBlock("rocksdb.properties"), name);
         return entry == null ? -1 : entry.value().get(0);
+    }
+
+    /** What follows the key in each entry of its index and of its list of filters. It is needed only if two blocks share a key. */
+    int separatorSuffixBytes() {
+        return property("rocksdb.index.key.is.user.key") == 1 ? 0 : TableEntries.SUFFIX_BYTES;
     }
 
     private static @Nullable TableBlock find(ByteBuffer block, String prefix) {

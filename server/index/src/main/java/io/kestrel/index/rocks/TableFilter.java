@@ -22,12 +22,14 @@ final class TableFilter {
     /** Null if the filter is in one piece. */
     private final @Nullable TableBlock partitions;
 
+    private final int suffixBytes;
     private ByteBuffer bits;
     private long lines;
     private int probes;
 
     TableFilter(TableFile table) {
         reader = table.newReader();
+        suffixBytes = table.separatorSuffixBytes();
         partitions = table.namedBlock("partitioned" + POLICY) instanceof ByteBuffer list
                 ? new TableBlock().over(list)
                 : null;
@@ -35,10 +37,10 @@ final class TableFilter {
     }
 
     boolean passes(ReusedBytes key) {
-        if (partitions != null && partitions.compareTo(key) < 0) {
+        if (partitions != null && partitions.compareTo(key, suffixBytes) < 0) {
             bits = described(next(partitions));
             // Every partition has a key. So their separators ascend, and a search would come to this one.
-            require(partitions.compareTo(key) >= 0);
+            require(partitions.compareTo(key, suffixBytes) >= 0);
         }
         if (key.length() > FilterHash.MOST_KEY_BYTES) return true;
         long hash = FilterHash.of(key.array(), key.length());

@@ -41,12 +41,10 @@ public record TableProof(boolean holds, List<byte[]> cuts) {
     private static boolean walk(TableFile table, LiveFileMetaData file, List<byte[]> cuts, Runnable onProgress)
             throws RocksDBException {
         onProgress.run();
-        var filter = new TableFilter(table);
-        var entries = new TableEntries(table);
+        var entries = TableEntries.askingTheFilter(table);
         if (!Arrays.equals(entries.key(), file.smallestKey())) return false;
         var key = new ReusedBytes();
         for (long count = 1; entries.keyInto(key); entries.next(), count++) {
-            if (!filter.passes(key)) return false;
             if (count % ENTRIES_PER_PART == 0) {
                 cuts.add(key.toArray());
                 onProgress.run();

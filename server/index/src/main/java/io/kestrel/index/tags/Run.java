@@ -59,7 +59,9 @@ final class Run {
             throw new DamagedRunException(file, "its footer fails its checksum");
         RunFooter read = RunFooter.decode(stored);
         if (read == null) throw new DamagedRunException(file, "another release has written it");
-        if (!file.endsWith(read.span().fileName())) throw new DamagedRunException(file, "it has another file's bytes");
+        String name = read.span().fileName();
+        if (!file.endsWith(name) && !file.endsWith(name + RunWriter.DRAFT_SUFFIX))
+            throw new DamagedRunException(file, "it has another file's bytes");
         return read;
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.index.tags;
 
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,12 +18,16 @@ record RunFolder(Path path) {
     private static final String EVIDENCE_SUFFIX = ".damaged";
 
     /** Opens the runs that lead back from the boundary. It changes no file. */
-    Chain chainTo(Boundary end, List<DamagedRunException> damage) throws IOException {
+    Chain chainTo(Boundary end, CheckedFiles checked, List<DamagedRunException> damage) throws IOException {
         List<Run> loose = new ArrayList<>();
         try {
             for (Path file : list("")) {
                 try {
-                    loose.add(Run.open(file));
+                    Run run = Run.open(file);
+                    if (checked.has(file)) loose.add(run);
+                    else run.release();
+                    if (checked.wasAltered(file))
+                        damage.add(new DamagedRunException(file, "it has changed since it was checked"));
                 } catch (DamagedRunException e) {
                     damage.add(e);
                 }

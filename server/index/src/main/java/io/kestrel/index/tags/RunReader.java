@@ -39,9 +39,12 @@ final class RunReader implements Summaries {
         System.arraycopy(blocks, entries.position(), name, shared, own);
         summaryAt = entries.position() + own;
         entries.skip(own + summaryBytes);
-        if (audits && !isWithinReach())
-            throw new DamagedIndexException(run.file + ": a look-up would miss one of its tags");
+        if (audits && !isWithinReach()) throw outOfReach();
         return true;
+    }
+
+    private DamagedIndexException outOfReach() {
+        return new DamagedIndexException(run.file + ": a look-up would miss one of its tags");
     }
 
     private boolean nextBlock() throws IOException {
@@ -49,6 +52,7 @@ final class RunReader implements Summaries {
         else if (partition + 1 == run.partitions().size()) return false;
         else load(run.partitions().get(++partition));
         int at = Fences.offset(fences, 0, block);
+        if (audits && !SummaryBlock.hasSoundRestarts(blocks, at)) throw outOfReach();
         entries.over(blocks, at + SummaryBlock.ENTRIES_AT, SummaryBlock.entriesEnd(blocks, at));
         return true;
     }

@@ -2,6 +2,7 @@ package io.kestrel.index.tags;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.CheckedFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class RunUpkeep {
     private static final Logger LOG = LoggerFactory.getLogger(RunUpkeep.class);
     private static final int ENTRIES_PER_STEP = 8192;
+    private static final int ENTRIES_READ_BACK_PER_STEP = 8 * ENTRIES_PER_STEP;
     private static final int LOADED_BYTES_PER_STEP = 1 << 20;
     /** A run of this size is written however full the disk is. */
     private static final long SMALL_RUN_BYTES = 1 << 20;
@@ -153,7 +155,7 @@ final class RunUpkeep {
     private Work advance(Job job) throws IOException {
         boolean goesOn = false;
         try {
-            if (!job.writer.copy(ENTRIES_PER_STEP)) finish(job);
+            if (!job.writer.copy(ENTRIES_PER_STEP) && !job.writer.readBack(ENTRIES_READ_BACK_PER_STEP)) finish(job);
             else if (hasRoom(job)) goesOn = true;
             else if (job.postings != null) putOffBuild(job.writer.bytesWritten());
         } finally {
@@ -188,7 +190,7 @@ final class RunUpkeep {
                 && job.writer.digest()
                         != job.inputs.stream().mapToLong(Run::digest).sum())
             throw files.remember(new DamagedIndexException("its tag summaries have changed since they were written"));
-        Run run = residency.open(job.writer.finish());
+        Run run = residency.open(job.writer.finish(directory.checked, CheckedFiles.Saved.NOW));
         directory.replace(job.inputs, run);
         if (job.postings != null) LOG.info("The tag summaries have been built, and take {} MiB.", run.bytes >> 20);
     }

@@ -2,9 +2,10 @@ package io.kestrel.index.tags;
 
 import static io.kestrel.model.Invariants.check;
 
-import io.kestrel.index.encoding.ContentDigest;
+import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.log.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Run}, a few entries at a time. The file gets its name only once it is whole and synced. */
@@ -54,6 +56,12 @@ public final class RunWriter implements Closeable {
     private long written;
     private long synced;
     private long digest;
+
+    /** Of the entries since it began or resumed. */
+    private long digestOfEntries;
+
+    /** Null until the file is whole. */
+    private @Nullable RunCheck readingBack;
 
     /** How much is written when the {@link BuildPlace} is next saved. */
     private long nextPlaceAt = Long.MAX_VALUE;
@@ -121,7 +129,7 @@ public final class RunWriter implements Closeable {
     /** Returns false once the source has no more. */
     public boolean copy(int entries) throws IOException {
         for (int i = 0; i < entries; i++) {
-            if (!source.next()) return false;
+            if (readingBack != null || !source.next()) return false;
             summary.clear();
             source.addTo(summary);
             if (summary.size() > 0) add(source.name(), source.nameLength());
@@ -145,8 +153,8 @@ public final class RunWriter implements Closeable {
         long hash = PartitionFilter.hash(name, length);
         if (names == hashes.length) hashes = Arrays.copyOf(hashes, 2 * names);
         hashes[names++] = hash;
-        for (int row = 0; row < summary.size(); row++)
-            digest += ContentDigest.join(hash, summary.code(row)) * summary.count(row);
+        digest += RunCheck.ofCounts(hash, summary);
+        digestOfEntries += RunCheck.ofEntry(hash, summary);
 
         if (length > previous.length) previous = Arrays.copyOf(previous, length);
         System.arraycopy(name, shared, previous, shared, length - shared);
@@ -215,8 +223,26 @@ public final class RunWriter implements Closeable {
         return digest;
     }
 
-    /** Once the source has no more. Returns the file, which now survives a power loss. */
-    public Path finish() throws IOException {
+    /**
+     * Once the source has no more. Returns false once all of the file has been read back.
+     *
+     * @throws DamagedIndexException if it does not say what the source did
+     */
+    boolean readBack(int entries) throws IOException {
+        try {
+            if (readingBack == null) {
+                writeEnd();
+                readingBack = new RunCheck(
+                        Run.open(draft()), digest, digestOfEntries, Objects.requireNonNullElse(resumedAt, new byte[0]));
+            }
+            return readingBack.step(entries);
+        } catch (DamagedRunException e) {
+            dropPlace();
+            throw new IOException("a new run does not read back", e);
+        }
+    }
+
+    private void writeEnd() throws IOException {
         endBlock();
         endPartition();
         byte[] footer = footer().encode();
@@ -224,8 +250,18 @@ public final class RunWriter implements Closeable {
         Disk.write(channel, written, footer);
         if (hasPlace) Disk.truncate(channel, written + footer.length);
         sync();
+    }
+
+    /** For an index that is not in use. */
+    public Path finish() throws IOException {
+        return finish(CheckedFiles.UNRECORDED, CheckedFiles.Saved.NOW);
+    }
+
+    /** Once the source has no more. Returns the file, which has been read back and now survives a power loss. */
+    Path finish(CheckedFiles checked, CheckedFiles.Saved when) throws IOException {
+        for (boolean more = true; more; ) more = readBack(Integer.MAX_VALUE);
         Path file = folder.resolve(span.fileName());
-        Disk.rename(draft(), file);
+        checked.publish(draft(), file, when);
         Disk.syncDirectory(folder);
         dropPlace();
         return file;
@@ -248,6 +284,7 @@ public final class RunWriter implements Closeable {
     /** What is unfinished is deleted, unless it can be resumed. */
     @Override
     public void close() throws IOException {
+        if (readingBack != null) readingBack.close();
         channel.close();
         if (!hasPlace) Disk.deleteTree(draft());
     }

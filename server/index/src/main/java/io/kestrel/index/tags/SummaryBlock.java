@@ -64,6 +64,21 @@ final class SummaryBlock {
         count = 0;
     }
 
+    /** Whether each place at which a search may begin is that of the right entry, and the entry has its whole name. */
+    static boolean hasSoundRestarts(byte[] block, int at) {
+        int end = entriesEnd(block, at);
+        var entries = new Varints.Reader().over(block, at + ENTRIES_AT, end);
+        int restarts = 0;
+        for (int count = 0; entries.hasNext(); count++) {
+            int start = entries.position() - at;
+            long shared = entries.next();
+            entries.skip((int) (entries.next() + entries.next()));
+            if (count % ENTRIES_PER_RESTART != 0) continue;
+            if (shared != 0 || Sections.intAt(block, end + restarts++ * Integer.BYTES) != start) return false;
+        }
+        return restarts == Sections.intAt(block, at + RESTARTS_AT);
+    }
+
     private int restartCount() {
         return Math.ceilDiv(count, ENTRIES_PER_RESTART);
     }

@@ -4,6 +4,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
+import io.kestrel.index.rocks.CheckedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -53,7 +54,7 @@ public final class TagAudit implements AutoCloseable {
         if (!(files.checkpoint() instanceof IndexCheckpoint checkpoint)) return List.of();
         List<DamagedRunException> damage = new ArrayList<>();
         try {
-            Chain chain = new RunFolder(folder).chainTo(Boundary.of(checkpoint), damage);
+            Chain chain = new RunFolder(folder).chainTo(Boundary.of(checkpoint), CheckedFiles.UNRECORDED, damage);
             try (var audit = new TagAudit(chain, chain.start().position() == 0, files, damage::add)) {
                 while (!audit.isOver()) audit.step();
             }

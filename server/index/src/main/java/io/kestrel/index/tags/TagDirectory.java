@@ -1,6 +1,7 @@
 package io.kestrel.index.tags;
 
 import io.kestrel.index.api.IndexClosedException;
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,17 +20,19 @@ final class TagDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(TagDirectory.class);
     private static final int MOST_REPORTS = 16;
 
+    final CheckedFiles checked;
     private final RunFolder folder;
     private final Boundary origin;
     private final List<String> reports = new ArrayList<>();
     private volatile Chain chain;
     private boolean closed;
 
-    TagDirectory(Path path, Boundary origin, Boundary end) throws IOException {
+    TagDirectory(Path path, Boundary origin, Boundary end, CheckedFiles checked) throws IOException {
         this.folder = new RunFolder(path);
         this.origin = origin;
+        this.checked = checked;
         List<DamagedRunException> damage = new ArrayList<>();
-        this.chain = folder.chainTo(end, damage);
+        this.chain = folder.chainTo(end, checked, damage);
         try {
             for (DamagedRunException found : damage) {
                 report(found);
@@ -77,6 +80,13 @@ final class TagDirectory {
         if (closed) throw new IndexClosedException();
         chain.runs().forEach(Run::retain);
         return chain;
+    }
+
+    synchronized void dropUnlessWhole() throws IOException {
+        if (isOrigin(chain.start())) return;
+        List<Run> dropped = chain.runs();
+        chain = new Chain(List.of(), chain.end());
+        delete(dropped);
     }
 
     void onDamage(DamagedRunException damage) {

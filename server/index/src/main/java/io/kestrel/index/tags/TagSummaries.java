@@ -10,6 +10,7 @@ import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.files.IndexFiles.Tail;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Layers;
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.tags.RunUpkeep.Work;
 import java.io.IOException;
@@ -66,7 +67,8 @@ public final class TagSummaries implements DerivedStructure {
         this.search = new RunSearch(database, pageCacheBytes, cache::offer);
         this.residency = new Residency(options, options.tagDirectoryBytes() - pageCacheBytes);
         try {
-            this.directory = new TagDirectory(database.folder(), Boundary.of(origin), Boundary.of(flushed));
+            this.directory = new TagDirectory(
+                    database.folder(), Boundary.of(origin), Boundary.of(flushed), database.checkedFiles());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -145,7 +147,8 @@ public final class TagSummaries implements DerivedStructure {
         var summaries = new MemtableSummaries(frozen.memtable());
         try (var writer = new RunWriter(directory.path(), span, directory.isOrigin(span.after()), summaries)) {
             while (writer.copy(TERMS_BETWEEN_RESTS)) pace.step(TERMS_BETWEEN_RESTS);
-            written = residency.open(writer.finish());
+            while (writer.readBack(TERMS_BETWEEN_RESTS)) pace.step(TERMS_BETWEEN_RESTS / 4);
+            written = residency.open(writer.finish(directory.checked, CheckedFiles.Saved.WITH_ITS_FLUSH));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -189,6 +192,15 @@ public final class TagSummaries implements DerivedStructure {
     /** Does all the upkeep that is due, with no rests. */
     public void settle() {
         for (boolean more = true; more; ) more = step();
+    }
+
+    /** Before the upkeep begins, for runs that nobody has checked. An audit can compare only a whole chain with the postings. */
+    public void dropUnlessWhole() {
+        try {
+            directory.dropUnlessWhole();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public TagAudit audit() {

@@ -9,6 +9,8 @@ import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeCounts;
+import io.kestrel.index.encoding.Varints;
+import io.kestrel.index.rocks.CheckedFiles;
 import io.kestrel.index.tags.RunPartition.Part;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -102,7 +104,7 @@ class RunTest {
     void anAuditKeepsRunsReadableThatAreMergedAwayButNotTheirMemory() throws IOException {
         var random = new SplittableRandom(1);
         for (int n = 0; n < 2; n++) write(n, n + 1, new Listed(makeUp(random, 10, n * SPAN)));
-        var directory = new TagDirectory(folder, boundary(0), boundary(2));
+        var directory = new TagDirectory(folder, boundary(0), boundary(2), CheckedFiles.UNRECORDED);
         List<Run> audited = directory.retain().runs();
         opened.addAll(audited);
         for (var load : new Residency(IndexOptions.TINY, 1 << 20).plan(audited)) load.perform();
@@ -138,6 +140,30 @@ class RunTest {
             assertThat(sizes.size()).isLessThan(26);
         }
         assertThat(merged).isLessThan(16 * flushed);
+    }
+
+    @Test
+    void aBitThatFlipsInTheWritersBlockGetsIntoNoRun() throws Exception {
+        var postings = new TreeMap<byte[], List<Posting>>(Arrays::compareUnsigned);
+        for (byte seat = 0; seat < 20; seat++) postings.put(new byte[] {1, seat}, List.of(new Posting(1, 10 + seat)));
+        // The restart, and then the first entry's name, count and position.
+        for (int at : new int[] {-1, 3, 6, 7}) {
+            try (var writer = new RunWriter(folder, new Span(boundary(0), boundary(1)), true, new Listed(postings))) {
+                writer.copy(Integer.MAX_VALUE);
+                Object block = field(writer, "block");
+                if (at < 0) ((int[]) field(block, "restarts"))[1] ^= 1;
+                else ((Varints.Writer) field(block, "entries")).bytes()[at] ^= 1;
+
+                assertThatThrownBy(writer::finish).isInstanceOf(DamagedIndexException.class);
+            }
+            assertThat(folder).isEmptyDirectory();
+        }
+    }
+
+    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        var field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     private static void requireSummaryOf(List<Posting> postings, TypeCounts found) {

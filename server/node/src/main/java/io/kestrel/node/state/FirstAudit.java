@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * stores was taken from the batches, so the log is read only if there is none. The reading of the index goes on where it was
  * after a restart. For the indexer's thread.
  *
- * <p>A disputed index may be wrong anywhere, so it is held against the log in any case, and its filter of keys and its tag
- * summaries against its postings.
+ * <p>A disputed index may be wrong anywhere, so it is held against the log in any case. The filter of keys and the tag summaries are
+ * held against the postings.
  */
 final class FirstAudit implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FirstAudit.class);
@@ -75,12 +75,13 @@ final class FirstAudit implements AutoCloseable {
             }
             return false;
         }
-        if (summaries != null) {
-            bytesRead.addAndGet(summaries.step());
-            if (!summaries.isOver()) return false;
-        } else if (contents != null && (isDisputed || !contents.hasStoredDigest())) {
-            return LargeEntryLock.holding(() -> stepThroughLog(contents));
+        if (summaries == null) {
+            if (contents != null && (isDisputed || !contents.hasStoredDigest()))
+                return LargeEntryLock.holding(() -> stepThroughLog(contents));
+            summaries = index.summaries().audit();
         }
+        bytesRead.addAndGet(summaries.step());
+        if (!summaries.isOver()) return false;
         index.markChecked();
         return true;
     }
@@ -88,9 +89,8 @@ final class FirstAudit implements AutoCloseable {
     private boolean stepThroughLog(ContentScan scanned) {
         if (digested.equals(scanned.head())) {
             scanned.requireDigest(digest.value());
-            if (isDisputed) summaries = index.summaries().audit();
-            else index.markChecked();
-            return !isDisputed;
+            summaries = index.summaries().audit();
+            return false;
         }
         try {
             if (batches.next() instanceof Batch batch) {

@@ -277,7 +277,7 @@ public final class Indexer implements AutoCloseable {
 
     private long beginAudit(EventIndex open) {
         // The audit passes over a filter that is not in memory.
-        if (isDisputed && open.keyFilter().isLoading()) return AWAIT_REPLAY_NANOS;
+        if (open.damage() == null && open.keyFilter().isLoading()) return AWAIT_REPLAY_NANOS;
         LOG.info(
                 "The index in {} {}. It is audited before it answers.",
                 folder,

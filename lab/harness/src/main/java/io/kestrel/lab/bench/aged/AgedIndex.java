@@ -5,6 +5,7 @@ import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.keys.KeyFilter;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksStore;
@@ -80,7 +81,14 @@ final class AgedIndex {
 
     /** Builds the filter of keys and the tag summaries, lets compaction finish what the last flushes have set off, and returns how many sorted runs are left. */
     static int settle(Path folder, AgedModel model) throws IOException {
-        try (var store = new RocksStore(folder, options(model))) {
+        FileRecord.ofAllIn(folder);
+        int runs = buildAndMerge(folder, model);
+        FileRecord.ofAllIn(folder);
+        return runs;
+    }
+
+    private static int buildAndMerge(Path folder, AgedModel model) throws IOException {
+        try (var store = RocksStore.inUse(folder, options(model))) {
             var filter =
                     CompletableFuture.runAsync(() -> buildKeyFilter(store, options(model)), Thread.ofPlatform()::start);
             AgedTags.write(store, options(model));
@@ -88,8 +96,7 @@ final class AgedIndex {
             var idleLooks = new AtomicInteger();
             // It takes a moment to pick up its next job.
             Pacer.await(
-                    () -> idleLooks.updateAndGet(looks -> isCompacting(store) ? 0 : looks + 1) > 20,
-                    Duration.ofHours(1));
+                    () -> idleLooks.updateAndGet(looks -> store.isMerging() ? 0 : looks + 1) > 20, Duration.ofHours(1));
             List<LiveFileMetaData> files = store.call(RocksDB::getLiveFilesMetaData);
             // Each file of level 0 is a run, and each other level is one.
             return (int) files.stream()
@@ -109,10 +116,6 @@ final class AgedIndex {
 
     static IndexOptions options(AgedModel model) {
         return model.applyTo(IndexOptions.DEFAULT).withCompactionBytesPerSecond(UNLIMITED_BYTES_PER_SECOND);
-    }
-
-    private static boolean isCompacting(RocksStore store) {
-        return store.call(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
     }
 
     private static List<Slice> slices(AgedModel model, OnSalePlan plan) {
