@@ -19,6 +19,16 @@ A crash that took longer than a turn still parked those that had begun beside it
 the turn until it ends. Two last attempts in a row that time out show an outage, and turns are short again. That costs the others up to one
 `ackWithin` for each of the poison's attempts. `DeliveryTest.aMessageThatKillsItsWorkerSlowlyIsParkedAlone` shows it.
 
-**What is left.** Whatever is in the process when it dies is handled again, and loses an attempt. With `maxAttempts` 1 it is parked.
+Turns could not help with `maxAttempts` 1, or with two slow crashes, since the leader did not know its workers. Now they
+[have names, and report](worker-runs-one-key-twice.md). A last attempt that runs out parks its message if the worker says that the handler
+still runs. If the worker falls silent, the attempt is made again by a worker that runs nothing else (`LoneAttempts`), and only that
+one counts. One such attempt is out at a time over all consumers, since a process may work for several. To blame at once a message that was
+alone anyway would save a crash, but would park one for a plain kill or a lost answer.
+
+That costs a crashing message one more delivery, at least 15 s later, and one worker pauses for up to twice `ackWithin`.
+`WorkerFaultsTest.aCrashParksOnlyTheMessageThatCausedIt` failed for each client without it. `RunningHandlersTest` has five slow crashes.
+
+**What is left.** Whatever is in the process when it dies is handled again, and loses an attempt, though not its last. A message is parked if
+its lone attempt dies too, of a second kill or of another consumer's ordinary message in that process.
 
 **Tests.** `DispatcherTest.aMessageThatKillsItsWorkersIsParkedAlone`, and the two after it.

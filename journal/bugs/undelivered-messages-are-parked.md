@@ -26,7 +26,20 @@ node could read the events. A delay was only in the leader's memory.
 - A lowered `maxAttempts` parks the messages that have failed that often. Before, they were delivered once more.
 - A receive gave each question to the leader the call's whole timeout anew, and so could answer after its deadline. It keeps the deadline.
 
-**What is left.** An answer that is lost between the node and the worker costs an attempt: it cannot be told from a worker's crash.
+**An answer that is lost between node and worker** still cost an attempt, since the node cannot tell that from a crash. So the worker
+confirms in the node's place (`Confirm`), if its receive says that it will. All three clients do.
+
+| Option | Verdict |
+|---|---|
+| The handler begins, and the confirmation follows | A message that crashes at once would never be counted or parked. |
+| The handler begins also if the confirmation gets no answer | After a long wait it could begin behind later messages of its key. Only the plain `receive` does so, which promises no order of handlers. |
+| **A worker begins on the answer, and otherwise gives the messages back** | Chosen. It costs a round trip for each answer with messages. Not measured. |
+
+`WorkerFaultsTest.aMessageThatIsLostOnItsWayCostsNoAttempt` failed for each client without it.
+
+**What is left.** If the confirmation arrives, and its answer and the giving back are both lost, an attempt is counted. No further message
+can rule that out. A worker's last attempt is then [made again](a-crashing-message-parks-its-neighbours.md). A caller over HTTP or
+gRPC that does not confirm is counted as before.
 
 **Tests.** `DeliveryTest` runs the dispatcher against a model, with dying and lagging nodes, lost confirmations and changes of leader.
 Also `ConsumerHandOverTest`, and `check_workers.py` under `WorkersTest`.

@@ -14,6 +14,22 @@ The first fix kept keys busy for as long as the handler ran. An independent chec
 from being tried again or parked, for good. Failing each copy would count attempts that no handler saw, and park the key's later messages too.
 So a handler loses its keys after twice `ackWithin`, and at least 15 s.
 
-**What is left.** A handler that comes back after that can overlap with a later one. Two processes can still overlap on a key after a change of leader. Their appends cannot, because of the receipts.
+That let later messages run beside a handler that hangs. And two processes could still overlap after a change of leader.
+
+| Option | Verdict |
+|---|---|
+| Leases in the log | A commit for each receive, and a dead worker's messages would wait all of `ackWithin` after each election. |
+| Receipts that outlive their leader | One that a loading leader has declined could pass later. |
+| Interrupting a handler that hangs | Impossible for Python's threads and in TypeScript, and it closes a Java handler's files. |
+| **Workers have names, and list their handlers every second. The log has the names of the busy ones.** | Chosen (`RunningHandlers`). |
+
+A new leader deals nothing until it has heard those, or for 15 s. A handler that outlasts its message keeps its keys against every other
+message, at the leader and in its own worker. Its own message is still tried again and parked, which keeps the earlier fix.
+
+That costs availability: a handler that never ends holds up its keys until its process is restarted, parked or not. An ordered consumer
+resumes up to a second later after an election, or 15 s if a busy worker has died too. Each worker makes a call a second.
+Two tests of `WorkerFaultsTest` failed for each client without it. `RunningHandlersTest` is the seeded one.
+
+**What is left.** A worker that is frozen or cut off for 15 s cannot be told from a dead one. Its appends cannot overlap, because of the receipts.
 
 **Test.** `WorkersTest`, for all three clients. **Cost.** A worker of an ordered consumer reads every event's tags. Three fields in the answer.

@@ -14,19 +14,20 @@ export interface Settings {
 }
 
 /**
- * The messages and order keys that one worker's handlers are at. The leader keeps the order only while receipts hold,
- * and a handler can outlast its receipt: the leader may change, or its time run out. One that hangs loses its keys
- * in the end, or its message could never be tried again or parked.
+ * The messages and order keys that one worker's handlers are at. The leader lets a key go once its message is
+ * acknowledged, which a handler may do before it ends. One that hangs lets its own message be tried again in the end,
+ * or that could never be parked.
  */
 export class BusyKeys {
-  readonly #busy = new Map<number | string, { freed: Promise<boolean>; until: number }>();
+  readonly #busy = new Map<number | string, { position: number; freed: Promise<boolean>; until: number }[]>();
 
   /** Gives the function that releases them, or nothing if one of them stays busy. */
   async take({ position, events }: Message, { orderBy, ackWithinMillis }: Settings): Promise<(() => void) | undefined> {
     const tags = orderBy ? events.flatMap((event) => event.tags) : [];
-    const keys = [position, ...tags.filter((tag) => tag.startsWith(orderBy))];
+    const keys = [position, ...new Set(tags.filter((tag) => tag.startsWith(orderBy)))];
+    const claimsOn = (key: number | string) => this.#busy.get(key) ?? [];
     const firstBusy = () =>
-      keys.map((key) => this.#busy.get(key)).find((claim) => claim && claim.until > performance.now())?.freed;
+      keys.flatMap(claimsOn).find((claim) => claim.position !== position || claim.until > performance.now())?.freed;
     let timeIsUp: Promise<boolean> | undefined;
     for (let freed = firstBusy(); freed; freed = firstBusy()) {
       timeIsUp ??= sleep(LONGEST_WAIT_MILLIS, false);
@@ -35,9 +36,13 @@ export class BusyKeys {
     let onFreed: (freed: boolean) => void;
     const freed = new Promise<boolean>((resolve) => (onFreed = resolve));
     const until = performance.now() + Math.max(LEAST_CLAIM_MILLIS, 2 * (ackWithinMillis || DEFAULT_ACK_WITHIN_MILLIS));
-    for (const key of keys) this.#busy.set(key, { freed, until });
+    for (const key of keys) this.#busy.set(key, [...claimsOn(key), { position, freed, until }]);
     return () => {
-      for (const key of keys) if (this.#busy.get(key)?.freed === freed) this.#busy.delete(key);
+      for (const key of keys) {
+        const others = claimsOn(key).filter((claim) => claim.freed !== freed);
+        if (others.length > 0) this.#busy.set(key, others);
+        else this.#busy.delete(key);
+      }
       onFreed(true);
     };
   }

@@ -12,6 +12,8 @@ import { repeat } from "./read.js";
 import { work, type Handler, type WorkerCalls, type WorkOptions } from "./worker.js";
 
 const { method } = wire.Consumers;
+/** Well within the silence after which the leader takes a worker for dead. */
+const CONFIRM_TIMEOUT_MILLIS = 10_000;
 
 /** One append's events that match a consumer's query. */
 export interface Message {
@@ -52,6 +54,7 @@ export interface ParkedMessage {
 }
 
 interface Asking<O extends DescMessage> {
+  timeout?: number;
   waitMillis?: number;
   reach?: (reply: MessageShape<O>) => bigint;
   /** The caller's, in the request. */
@@ -102,8 +105,10 @@ export class Consumers {
    * `InvalidError` if there is no such consumer.
    */
   work(consumer: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
+    const worker = encode.newKey();
     const calls: WorkerCalls = {
-      receive: (max, waitMillis) => this.#receive(consumer, { max, waitMillis }),
+      receive: (max, waitMillis) => this.#receive(consumer, worker, { max, waitMillis }),
+      confirm: (receipts) => this.#confirm(consumer, worker, receipts, CONFIRM_TIMEOUT_MILLIS),
       ack: (receipts) => this.ack(consumer, receipts),
       nack: ({ token }, how) => this.#ask(method.nack, { consumer, receipts: [token], ...how }),
     };
@@ -112,11 +117,23 @@ export class Consumers {
 
   /** Waits up to `waitMillis` for the first message. Each must then be acknowledged or given back. */
   async receive(consumer: string, options: { max?: number; waitMillis?: number } = {}): Promise<Message[]> {
-    return (await this.#receive(consumer, encode.checkFields("options", options, ["max", "waitMillis"]))).messages;
+    const { waitMillis = 0 } = encode.checkFields("options", options, ["max", "waitMillis"]);
+    const due = performance.now() + this.timeout + waitMillis;
+    const { messages } = await this.#receive(consumer, "", options);
+    const receipts = messages.map(({ receipt }) => receipt.token);
+    // Unconfirmed ones count as attempts only if the caller says that they failed.
+    if (receipts.length > 0) await this.#confirm(consumer, "", receipts, due - performance.now()).catch(() => []);
+    return messages;
   }
 
-  async #receive(consumer: string, { max, waitMillis }: { max?: number; waitMillis?: number }) {
-    const answer = await this.#ask(method.receive, { consumer, max, waitMillis }, { waitMillis, reach: furthestIn });
+  async #confirm(consumer: string, worker: string, receipts: string[], mostMillis: number): Promise<string[]> {
+    const timeout = Math.min(this.timeout, Math.max(1, Math.ceil(mostMillis)));
+    return (await this.#ask(method.confirm, { consumer, worker, receipts }, { timeout })).stale;
+  }
+
+  async #receive(consumer: string, worker: string, { max, waitMillis }: { max?: number; waitMillis?: number }) {
+    const request = { consumer, max, waitMillis, confirms: true, worker };
+    const answer = await this.#ask(method.receive, request, { waitMillis, reach: furthestIn });
     const messages = answer.messages.map(({ receipt, attempt, events }): Message => ({
       receipt: { consumer, token: receipt },
       attempt,
@@ -169,11 +186,11 @@ export class Consumers {
   #ask<I extends DescMessage, O extends DescMessage>(
     call: Method<I, O>,
     request: MessageInitShape<I>,
-    { waitMillis = 0, reach = () => 0n, positions = [] }: Asking<O> = {},
+    { timeout = this.timeout, waitMillis = 0, reach = () => 0n, positions = [] }: Asking<O> = {},
   ): Promise<MessageShape<O>> {
     // A field of the wrong type must throw here, where it is not taken for a fault of the network.
     toBinary<I>(call.input, create<I>(call.input, request));
-    const deadline = new Deadline(this.timeout + waitMillis, this.closing);
+    const deadline = new Deadline(timeout + waitMillis, this.closing);
     return repeat(this.cluster, call, request, deadline, { positions, reach, waitMillis });
   }
 }

@@ -1,4 +1,5 @@
 import { BusyKeys, type Settings } from "./busy-keys.js";
+import { Confirmations } from "./confirmations.js";
 import type { Message } from "./consumers.js";
 import * as encode from "./encode.js";
 import { UnavailableError } from "./errors.js";
@@ -22,6 +23,8 @@ export interface WorkOptions {
 /** What a worker asks of the cluster, for its consumer. */
 export interface WorkerCalls {
   receive(max: number, waitMillis: number): Promise<{ messages: Message[] } & Settings>;
+  /** Gives the receipts that have ended. */
+  confirm(receipts: string[]): Promise<string[]>;
   ack(receipts: Receipt[]): Promise<unknown>;
   nack(receipt: Receipt, how: { error?: string; delayMillis: number; unhandled?: boolean }): Promise<unknown>;
 }
@@ -84,6 +87,14 @@ export async function work(
     return acknowledge(message.receipt);
   };
 
+  const confirmations = new Confirmations((receipts) => calls.confirm(receipts));
+  const confirm = (messages: Message[]) =>
+    confirmations.confirm(messages).catch(async (error: unknown) => {
+      if (!closing.aborted) onError(error);
+      await Promise.allSettled(messages.map(({ receipt }) => calls.nack(receipt, { unhandled: true, delayMillis: 0 })));
+      return [];
+    });
+
   const running = new Set<Promise<unknown>>();
   let onRoom: (() => void) | undefined;
   const poll = (max: number) =>
@@ -99,8 +110,9 @@ export async function work(
         continue;
       }
       const { messages, ...settings } = await poll(concurrency - running.size);
-      for (const message of messages) {
+      for (const message of await confirm(messages)) {
         const task = handle(message, settings).finally(() => {
+          confirmations.forget(message);
           running.delete(task);
           onRoom?.();
         });
@@ -108,6 +120,8 @@ export async function work(
       }
     }
   } finally {
-    await Promise.all(running);
+    await Promise.all(running).finally(() => {
+      confirmations.close();
+    });
   }
 }

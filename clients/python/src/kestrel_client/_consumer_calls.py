@@ -1,5 +1,6 @@
 """The calls about consumers. Each is safe to repeat, so it is tried until it has an answer or its time runs out."""
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TypeVar
@@ -63,8 +64,9 @@ class ParkedMessage:
 class ConsumerCalls:
     """What the blocking and the asyncio client share. Times are in seconds."""
 
-    def __init__(self, cluster: Cluster, timeout: float) -> None:
+    def __init__(self, cluster: Cluster, timeout: float, worker: str = "") -> None:
         self._cluster = cluster
+        self._worker = worker
         self._timeout = timeout
 
     @property
@@ -93,8 +95,30 @@ class ConsumerCalls:
         found = (yield from self._ask("List", pb.ListConsumersRequest(), pb.ConsumerList)).consumers
         return [ConsumerStatus(s.consumer.name, s.position, s.lag_events, s.lag_millis / 1000, s.parked) for s in found]
 
+    def receive_and_confirm(self, name: str, most: int, wait: float) -> Steps[list[Message]]:
+        budget = Budget(self._timeout + wait)
+        messages = (yield from self.receive(name, most, wait)).messages
+        if messages:
+            # Unconfirmed ones count as attempts only if the caller says that they failed.
+            with contextlib.suppress(Refused):
+                yield from self.within(budget.left()).confirm(name, [message.receipt for message in messages])
+        return messages
+
+    def within(self, timeout: float) -> "ConsumerCalls":
+        return ConsumerCalls(self._cluster, min(self._timeout, timeout), self._worker)
+
+    def of_a_new_worker(self) -> "ConsumerCalls":
+        return ConsumerCalls(self._cluster, self._timeout, new_key())
+
+    def confirm(self, name: str, receipts: Sequence[Receipt]) -> Steps[list[Receipt]]:
+        tokens = [receipt.token for receipt in receipts]
+        request = pb.ConfirmRequest(consumer=name, receipts=tokens, worker=self._worker)
+        return [Receipt(name, token) for token in (yield from self._ask("Confirm", request, pb.Settled)).stale]
+
     def receive(self, name: str, most: int, wait: float) -> Steps[Received]:
-        request = pb.ReceiveRequest(consumer=name, max=most, wait_millis=round(wait * 1000))
+        request = pb.ReceiveRequest(
+            consumer=name, max=most, wait_millis=round(wait * 1000), confirms=True, worker=self._worker
+        )
         found = yield from self._ask("Receive", request, pb.Messages, wait)
         messages = [
             Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found.messages

@@ -42,7 +42,7 @@ class Consumers:
 
     def receive(self, name: str, *, most: int = 1, wait: float = 0) -> list[Message]:
         """Waits up to `wait` for the first message. Each must then be acknowledged or given back."""
-        return self._run(self._calls.receive(name, most, wait)).messages
+        return self._run(self._calls.receive_and_confirm(name, most, wait))
 
     def ack(self, name: str, receipts: Sequence[Receipt]) -> list[Receipt]:
         """Returns, once the others have committed, the receipts that had ended."""
@@ -107,7 +107,7 @@ class AsyncConsumers:
         return await self._run(self._calls.statuses())
 
     async def receive(self, name: str, *, most: int = 1, wait: float = 0) -> list[Message]:
-        return (await self._run(self._calls.receive(name, most, wait))).messages
+        return await self._run(self._calls.receive_and_confirm(name, most, wait))
 
     async def ack(self, name: str, receipts: Sequence[Receipt]) -> list[Receipt]:
         return await self._run(self._calls.ack(name, receipts))

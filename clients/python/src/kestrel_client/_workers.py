@@ -6,6 +6,7 @@ Both receive apart from their caller. So Ctrl-C or a cancellation never cuts off
 import asyncio
 import contextlib
 import logging
+import math
 import queue
 import threading
 import time
@@ -21,6 +22,10 @@ from ._traces import resume_trace
 
 _LOG = logging.getLogger("kestrel_client")
 _POLL_SECONDS = 0.5
+_CONFIRM_SECONDS = 1
+# Well within the silence after which the leader takes a worker for dead.
+_CONFIRM_TIMEOUT_SECONDS = 10
+_MOST_MESSAGES = 10_000
 _LONGEST_RETRY_SECONDS = 300
 # Enough for a handler to return whose append has just acknowledged its message.
 _BUSY_KEY_WAIT_SECONDS = 0.1
@@ -48,25 +53,27 @@ class _Job:
 
 
 class _BusyKeys:
-    """The keys of the running handlers. The leader keeps the order only until their receipts end.
+    """The keys of the running handlers. The leader lets a key go once its message is acknowledged, which may be sooner.
 
-    A handler that hangs loses its keys in the end, or its message could never be tried again or parked.
+    A handler that hangs lets its own message be tried again in the end, or that could never be parked.
     """
 
     def __init__(self) -> None:
-        self._claims: dict[int | str, tuple[_Job, float]] = {}
+        self._claims: dict[int | str, list[tuple[_Job, float]]] = {}
 
     def try_to_take(self, job: _Job) -> bool:
         now = time.monotonic()
-        if any(key in self._claims and self._claims[key][1] > now for key in job.keys):
+        claims = (claim for key in job.keys for claim in self._claims.get(key, ()))
+        if any(other.message.position != job.message.position or until > now for other, until in claims):
             return False
-        self._claims |= dict.fromkeys(job.keys, (job, now + job.claim_seconds))
+        for key in job.keys:
+            self._claims.setdefault(key, []).append((job, now + job.claim_seconds))
         return True
 
     def release(self, job: _Job) -> None:
         for key in job.keys:
-            if key in self._claims and self._claims[key][0] is job:
-                del self._claims[key]
+            if others := [claim for claim in self._claims.pop(key) if claim[0] is not job]:
+                self._claims[key] = others
 
 
 class _Worker:
@@ -75,9 +82,10 @@ class _Worker:
     def __init__(self, calls: ConsumerCalls, name: str, concurrency: int) -> None:
         if concurrency < 1:
             raise ValueError(f"concurrency must be at least 1, not {concurrency}")
-        self._calls = calls
+        self._calls = calls.of_a_new_worker()
         self._name = name
-        self._concurrency = concurrency
+        self._concurrency = min(concurrency, _MOST_MESSAGES)
+        self._held: set[Receipt] = set()
         self._handled: list[Receipt] = []
         self._busy = _BusyKeys()
         self._interrupted = False
@@ -98,6 +106,22 @@ class _Worker:
         claim = max(_LEAST_CLAIM_SECONDS, 2 * (received.ack_within or _DEFAULT_ACK_WITHIN_SECONDS))
         return [_Job(message, _keys_of(message, received.order_by), claim) for message in received.messages]
 
+    def _confirm(self, jobs: list[_Job]) -> Steps[list[_Job]]:
+        """Tells the leader all that this worker is at, and returns the new jobs that may begin. One call at a time."""
+        new = {job.message.receipt for job in jobs}
+        try:
+            stale = yield from self._calls.within(_CONFIRM_TIMEOUT_SECONDS).confirm(
+                self._name, [*self._held.copy(), *new]
+            )
+        except Exception as failure:  # the function that gives the token may raise anything
+            if jobs:
+                _LOG.warning("The worker of %s cannot confirm messages, and gives them back: %s", self._name, failure)
+                yield from self._give_back([job.message for job in jobs], 0, _CONFIRM_SECONDS)
+            return []
+        new.difference_update(stale)
+        self._held.update(new)
+        return [job for job in jobs if job.message.receipt in new]
+
     def _acknowledge(self, own: Message) -> Steps[None]:
         receipts = self._handled[:]
         if own.receipt in receipts:
@@ -110,9 +134,9 @@ class _Worker:
         delay = min(4 ** min(message.attempt - 1, 5), _LONGEST_RETRY_SECONDS)
         yield from self._report(self._calls.nack(self._name, [message.receipt], _describe(failure), delay))
 
-    def _give_back(self, messages: list[Message], delay: float) -> Steps[None]:
+    def _give_back(self, messages: list[Message], delay: float, timeout: float = math.inf) -> Steps[None]:
         receipts = [message.receipt for message in messages]
-        yield from self._report(self._calls.nack(self._name, receipts, "", delay, unhandled=True))
+        yield from self._report(self._calls.within(timeout).nack(self._name, receipts, "", delay, unhandled=True))
 
     def _report(self, call: Steps[list[Receipt]]) -> Steps[None]:
         try:
@@ -134,6 +158,7 @@ class ThreadWorker(_Worker):
         self._unfinished = 0
         self._changed = threading.Condition()
         self._acknowledging = threading.Lock()
+        self._confirming = threading.Lock()
         self._ended = threading.Event()
         self._failure: BaseException | None = None
 
@@ -156,6 +181,7 @@ class ThreadWorker(_Worker):
     def _supervise(self, stop: threading.Event) -> None:
         handlers: list[threading.Thread] = []
         try:
+            self._start(self._confirm_all)
             while len(handlers) < self._concurrency:
                 handlers.append(self._start(self._handle_all))
             while self._goes_on() and not stop.is_set():
@@ -168,12 +194,20 @@ class ThreadWorker(_Worker):
             thread.join()
         self._ended.set()
 
+    def _confirm_all(self) -> None:
+        while not self._ended.wait(_CONFIRM_SECONDS):
+            with self._confirming:
+                self._run(self._confirm([]))
+
     def _receive(self) -> None:
         with self._changed:
             if self._unfinished == self._concurrency:
                 self._changed.wait()
                 return
-        for job in self._run(self._poll(self._concurrency - self._unfinished)):
+        if jobs := self._run(self._poll(self._concurrency - self._unfinished)):
+            with self._confirming:
+                jobs = self._run(self._confirm(jobs))
+        for job in jobs:
             with self._changed:
                 self._unfinished += 1
             self._jobs.put(job)
@@ -184,6 +218,7 @@ class ThreadWorker(_Worker):
                 self._handle(job)
             else:
                 self._run(self._give_back([job.message], _BUSY_KEY_RETRY_SECONDS))
+            self._held.discard(job.message.receipt)
             with self._changed:
                 self._unfinished -= 1
                 self._changed.notify_all()
@@ -229,6 +264,7 @@ class TaskWorker(_Worker):
         self._handler = handler
         self._keys_freed = asyncio.Event()
         self._acknowledging = asyncio.Lock()
+        self._confirming = asyncio.Lock()
 
     async def work(self) -> None:
         receiving = asyncio.create_task(self._receive_all())
@@ -240,16 +276,33 @@ class TaskWorker(_Worker):
 
     async def _receive_all(self) -> None:
         running: set[asyncio.Task[None]] = set()
+        confirming = asyncio.create_task(self._confirm_all())
         try:
             while self._goes_on():
                 running = {task for task in running if not task.done()}
                 if len(running) == self._concurrency:
                     await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-                else:
-                    jobs = await self._run(self._poll(self._concurrency - len(running)))
-                    running.update(asyncio.create_task(self._handle(job)) for job in jobs)
+                elif jobs := await self._run(self._poll(self._concurrency - len(running))):
+                    async with self._confirming:
+                        jobs = await self._run(self._confirm(jobs))
+                    running.update(asyncio.create_task(self._handle_and_forget(job)) for job in jobs)
         finally:
-            await asyncio.gather(*running)
+            try:
+                await asyncio.gather(*running)
+            finally:
+                confirming.cancel()
+
+    async def _confirm_all(self) -> None:
+        while True:
+            await asyncio.sleep(_CONFIRM_SECONDS)
+            async with self._confirming:
+                await self._run(self._confirm([]))
+
+    async def _handle_and_forget(self, job: _Job) -> None:
+        try:
+            await self._handle(job)
+        finally:
+            self._held.discard(job.message.receipt)
 
     async def _take_keys(self, job: _Job) -> bool:
         with contextlib.suppress(TimeoutError):

@@ -65,14 +65,28 @@ class ConsumerStatus(_message.Message):
     def __init__(self, consumer: _Optional[_Union[Consumer, _Mapping]] = ..., position: _Optional[int] = ..., lag_events: _Optional[int] = ..., lag_millis: _Optional[int] = ..., parked: _Optional[int] = ...) -> None: ...
 
 class ReceiveRequest(_message.Message):
-    __slots__ = ("consumer", "max", "wait_millis")
+    __slots__ = ("consumer", "max", "wait_millis", "confirms", "worker")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     MAX_FIELD_NUMBER: _ClassVar[int]
     WAIT_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    CONFIRMS_FIELD_NUMBER: _ClassVar[int]
+    WORKER_FIELD_NUMBER: _ClassVar[int]
     consumer: str
     max: int
     wait_millis: int
-    def __init__(self, consumer: _Optional[str] = ..., max: _Optional[int] = ..., wait_millis: _Optional[int] = ...) -> None: ...
+    confirms: bool
+    worker: str
+    def __init__(self, consumer: _Optional[str] = ..., max: _Optional[int] = ..., wait_millis: _Optional[int] = ..., confirms: bool = ..., worker: _Optional[str] = ...) -> None: ...
+
+class ConfirmRequest(_message.Message):
+    __slots__ = ("consumer", "receipts", "worker")
+    CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    WORKER_FIELD_NUMBER: _ClassVar[int]
+    consumer: str
+    receipts: _containers.RepeatedScalarFieldContainer[str]
+    worker: str
+    def __init__(self, consumer: _Optional[str] = ..., receipts: _Optional[_Iterable[str]] = ..., worker: _Optional[str] = ...) -> None: ...
 
 class Messages(_message.Message):
     __slots__ = ("messages", "order_by", "max_attempts", "ack_within_millis", "applied_term")

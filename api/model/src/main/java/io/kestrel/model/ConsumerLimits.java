@@ -27,6 +27,7 @@ public final class ConsumerLimits {
     private static final int QUERY_CHARACTERS = 16 << 10;
 
     private static final int RECEIPT_BYTES = 128;
+    private static final int WORKER_BYTES = 128;
 
     private ConsumerLimits() {}
 
@@ -72,6 +73,11 @@ public final class ConsumerLimits {
     public static void validate(List<String> receipts) {
         if (receipts.size() > MESSAGES) throw tooLarge("receipts", "a request may hold " + MESSAGES + "; split it");
         for (String receipt : receipts) validateToken("receipts", receipt);
+    }
+
+    public static void validateWorker(String worker) {
+        if (Limits.utf8Bytes("worker", worker) > WORKER_BYTES)
+            throw tooLarge("worker", "may have " + WORKER_BYTES + " bytes; a UUID will do");
     }
 
     public static void validate(Nack nack) {

@@ -1,19 +1,21 @@
 package io.kestrel.client;
 
 import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages and order keys that one worker's handlers are at. The leader keeps the order only while receipts hold, and a handler can
- * outlast its receipt: the leader may change, or its time run out. One that hangs loses its keys in the end, or its message could never be
- * tried again or parked.
+ * The messages and order keys that one worker's handlers are at. The leader lets a key go once its message is acknowledged, which a handler
+ * may do before it ends. One that hangs lets its own message be tried again in the end, or that could never be parked.
  */
 final class BusyKeys {
     /** Enough for a handler to return whose append has just acknowledged its message. */
@@ -24,12 +26,12 @@ final class BusyKeys {
     /** Twice the default, for a node that does not name its {@code ackWithin}. */
     private static final long DEFAULT_CLAIM_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    record Claim(Set<Object> keys, long untilNanos) {}
+    record Claim(Position position, Set<Object> keys, long untilNanos) {}
 
-    private final Map<Object, Long> busyUntilNanos = new HashMap<>();
+    private final Map<Object, List<Claim>> claims = new HashMap<>();
 
     /** Its position and its order keys. */
-    static Set<Object> of(ConsumerMessage message, String orderBy) {
+    private static Set<Object> keysOf(ConsumerMessage message, String orderBy) {
         if (orderBy.isEmpty()) return Set.of(message.position());
         Set<Object> keys = new HashSet<>();
         keys.add(message.position());
@@ -42,9 +44,10 @@ final class BusyKeys {
     }
 
     /** Returns null, and takes none, if one of them stays busy. */
-    synchronized @Nullable Claim take(Set<Object> keys, Duration ackWithin) {
+    synchronized @Nullable Claim take(ConsumerMessage message, String orderBy, Duration ackWithin) {
+        Set<Object> keys = keysOf(message, orderBy);
         long deadlineNanos = System.nanoTime() + LONGEST_WAIT_NANOS;
-        while (isAnyBusy(keys)) {
+        while (isAnyBusy(message.position(), keys)) {
             long leftNanos = deadlineNanos - System.nanoTime();
             if (leftNanos <= 0) return null;
             try {
@@ -55,22 +58,24 @@ final class BusyKeys {
         }
         long claimNanos =
                 ackWithin.isZero() ? DEFAULT_CLAIM_NANOS : Math.max(LEAST_CLAIM_NANOS, 2 * ackWithin.toNanos());
-        var claim = new Claim(keys, System.nanoTime() + claimNanos);
-        for (Object key : keys) busyUntilNanos.put(key, claim.untilNanos());
+        var claim = new Claim(message.position(), keys, System.nanoTime() + claimNanos);
+        for (Object key : keys)
+            claims.computeIfAbsent(key, free -> new ArrayList<>(1)).add(claim);
         return claim;
     }
 
-    private boolean isAnyBusy(Set<Object> keys) {
+    private boolean isAnyBusy(Position position, Set<Object> keys) {
         for (Object key : keys) {
-            Long untilNanos = busyUntilNanos.get(key);
-            if (untilNanos != null && untilNanos - System.nanoTime() > 0) return true;
+            for (Claim claim : claims.getOrDefault(key, List.of())) {
+                if (!claim.position().equals(position) || claim.untilNanos() - System.nanoTime() > 0) return true;
+            }
         }
         return false;
     }
 
-    /** It leaves the keys that a later handler has taken over. */
     synchronized void release(Claim claim) {
-        for (Object key : claim.keys()) busyUntilNanos.remove(key, claim.untilNanos());
+        for (Object key : claim.keys())
+            claims.computeIfPresent(key, (busy, all) -> all.remove(claim) && all.isEmpty() ? null : all);
         notifyAll();
     }
 }

@@ -113,18 +113,63 @@ public final class ConsumerClient {
 
     /** Waits up to {@code wait} for the first message. Each must then be acknowledged or given back. */
     public List<ConsumerMessage> receive(String consumer, int max, Duration wait) {
-        return poll(consumer, max, wait).messages();
+        long deadlineNanos = Route.deadline(timeout.plus(wait));
+        ReceivedMessages received = poll(consumer, "", max, wait);
+        if (needsConfirming(received)) {
+            try {
+                new ConsumerClient(route, shareOf(Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()))))
+                        .confirm(
+                                consumer,
+                                "",
+                                received.messages().stream()
+                                        .map(ConsumerMessage::receipt)
+                                        .toList());
+            } catch (UnavailableException unheard) {
+                // They count as attempts only if the caller says that they failed.
+            }
+        }
+        return received.messages();
     }
 
-    /** An attempt gets all the time that is left, since its messages would be lost with it. */
-    ReceivedMessages poll(String consumer, int max, Duration wait) {
+    /** Not if the node or its leader is of the previous release, which counts an attempt at once. */
+    static boolean needsConfirming(ReceivedMessages received) {
+        return !received.messages().isEmpty() && received.maxAttempts() > 0;
+    }
+
+    /** Answers as {@link #ack} does. */
+    List<Receipt> confirm(String consumer, String worker, List<Receipt> receipts) {
+        var request = ConsumersWire.ConfirmRequest.newBuilder()
+                .setConsumer(consumer)
+                .setWorker(worker)
+                .addAllReceipts(tokens(receipts));
+        return stale(consumer, ask(ConsumersGrpc.getConfirmMethod(), request.build()));
+    }
+
+    /** With a timeout that is no longer than this. */
+    ConsumerClient within(Duration longest) {
+        return timeout.compareTo(longest) <= 0 ? this : new ConsumerClient(route, longest);
+    }
+
+    ReceivedMessages poll(String consumer, String worker, int max, Duration wait) {
         ConsumerLimits.validateReceive(max, wait);
-        var request = ConsumersWire.ReceiveRequest.newBuilder()
+        var plain = ConsumersWire.ReceiveRequest.newBuilder()
                 .setConsumer(consumer)
                 .setMax(max)
                 .setWaitMillis((int) wait.toMillis())
                 .build();
         long deadlineNanos = Route.deadline(timeout.plus(wait));
+        try {
+            return poll(plain.toBuilder().setConfirms(true).setWorker(worker).build(), wait, deadlineNanos);
+        } catch (InvalidRequestException invalid) {
+            if (!invalid.answer().field().startsWith("#")) throw invalid;
+            // A node of the previous release knows neither field.
+            return poll(plain, wait, deadlineNanos);
+        }
+    }
+
+    /** An attempt gets all the time that is left, since its messages would be lost with it. */
+    private ReceivedMessages poll(ConsumersWire.ReceiveRequest request, Duration wait, long deadlineNanos) {
+        String consumer = request.getConsumer();
         Encoded answer = ask(
                 deadlineNanos,
                 wait,

@@ -43,8 +43,8 @@ public final class ConsumerWorker implements AutoCloseable {
     private static final Nack KEY_IS_BUSY = new Nack(false, "", Duration.ofMillis(500));
 
     /**
-     * It is called on several threads at once, but never for two messages with an order key in common. The exception is a call that hangs:
-     * it is passed over once it has lasted both twice {@code ackWithin} and 15 s.
+     * It is called on several threads at once, but never for two messages with an order key in common. If a call hangs, its own
+     * message is tried again beside it, once it has lasted both twice {@code ackWithin} and 15 s.
      */
     public interface Handler {
         void handle(ConsumerMessage message) throws Exception;
@@ -61,6 +61,7 @@ public final class ConsumerWorker implements AutoCloseable {
     private final Handler handler;
     private final List<Thread> threads = new ArrayList<>();
     private final BusyKeys busyKeys = new BusyKeys();
+    private final Confirmations confirmations;
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition roomMade = lock.newCondition();
@@ -71,7 +72,7 @@ public final class ConsumerWorker implements AutoCloseable {
     private final Map<Nack, List<Receipt>> failed = new LinkedHashMap<>();
     private int running;
     private boolean receives = true;
-    /** Not with only one attempt, or a crash would park messages that it has not begun on. */
+    /** Not with only one attempt, or after a crash even the messages that it had not begun on would have to run alone. */
     private boolean looksAhead;
 
     private long periodStartNanos = System.nanoTime();
@@ -86,11 +87,13 @@ public final class ConsumerWorker implements AutoCloseable {
         this.consumer = consumer;
         this.concurrency = concurrency;
         this.handler = handler;
+        this.confirmations = new Confirmations(client, consumer);
     }
 
     static ConsumerWorker start(ConsumerClient client, String consumer, int concurrency, Handler handler) {
         var worker = new ConsumerWorker(client, consumer, concurrency, handler);
         worker.addThread("receive", worker::receiveAll);
+        worker.addThread("confirm", worker.confirmations::repeatUntilClosed);
         worker.addThread("ack", worker::reportAll);
         for (int i = 0; i < concurrency; i++) worker.addThread(String.valueOf(i), worker::handleAll);
         worker.threads.forEach(Thread::start);
@@ -145,7 +148,7 @@ public final class ConsumerWorker implements AutoCloseable {
     private int awaitRoom() throws InterruptedException {
         if (room() <= 0) roomMade.awaitNanos(LOOK_AHEAD_NANOS);
         if (running == concurrency) giveBackOlderThan(LONGEST_STALL_NANOS);
-        return Math.min(room(), ConsumerLimits.MESSAGES);
+        return room();
     }
 
     private int room() {
@@ -159,20 +162,20 @@ public final class ConsumerWorker implements AutoCloseable {
         }
         if (handled.size() >= ConsumerLimits.MESSAGES) return 0;
         int ahead = looksAhead ? Math.max(handledThisPeriod, handledLastPeriod) : 0;
-        return concurrency + ahead - running - waiting.size() - failed.size();
+        return Math.min(concurrency + ahead, ConsumerLimits.MESSAGES) - running - waiting.size() - failed.size();
     }
 
     private void receive(int room) {
         try {
-            ReceivedMessages received = client.poll(consumer, room, POLL);
+            ReceivedMessages received = client.poll(consumer, confirmations.worker, room, POLL);
+            List<ConsumerMessage> messages = confirm(received);
             long nowNanos = System.nanoTime();
             if (problem != null) LOG.info("The worker of {} receives again.", consumer);
             problem = null;
             locked(() -> {
                 looksAhead = received.maxAttempts() != 1;
-                received.messages()
-                        .forEach(message ->
-                                waiting.add(new Waiting(message, received.orderBy(), received.ackWithin(), nowNanos)));
+                messages.forEach(message ->
+                        waiting.add(new Waiting(message, received.orderBy(), received.ackWithin(), nowNanos)));
                 messageCame.signal();
                 return 0;
             });
@@ -188,6 +191,19 @@ public final class ConsumerWorker implements AutoCloseable {
         }
     }
 
+    private List<ConsumerMessage> confirm(ReceivedMessages received) {
+        try {
+            return confirmations.confirm(received);
+        } catch (RuntimeException unconfirmed) {
+            locked(() -> {
+                received.messages().forEach(message -> finish(new Finished(message.receipt(), Nack.UNHANDLED)));
+                messageFinished.signal();
+                return 0;
+            });
+            throw unconfirmed;
+        }
+    }
+
     private void giveBackOlderThan(long ageNanos) {
         while (!waiting.isEmpty() && System.nanoTime() - waiting.element().sinceNanos() >= ageNanos) {
             finish(new Finished(waiting.remove().message().receipt(), Nack.UNHANDLED));
@@ -196,6 +212,7 @@ public final class ConsumerWorker implements AutoCloseable {
     }
 
     private boolean finish(Finished one) {
+        confirmations.forget(one.receipt());
         return (one.nack() == null ? handled : failed.computeIfAbsent(one.nack(), nack -> new ArrayList<>()))
                 .add(one.receipt());
     }
@@ -225,7 +242,7 @@ public final class ConsumerWorker implements AutoCloseable {
     }
 
     private Finished handleInOrder(Waiting next) {
-        BusyKeys.Claim claim = busyKeys.take(BusyKeys.of(next.message(), next.orderBy()), next.ackWithin());
+        BusyKeys.Claim claim = busyKeys.take(next.message(), next.orderBy(), next.ackWithin());
         if (claim == null) return new Finished(next.message().receipt(), KEY_IS_BUSY);
         try {
             return handle(next.message());
@@ -266,6 +283,7 @@ public final class ConsumerWorker implements AutoCloseable {
     private void reportAll() {
         for (var groups = locked(this::takeFinished); !groups.isEmpty(); groups = locked(this::takeFinished))
             groups.forEach(this::report);
+        confirmations.close();
     }
 
     private Map<Optional<Nack>, List<Receipt>> takeFinished() {

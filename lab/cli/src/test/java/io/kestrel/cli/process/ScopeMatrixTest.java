@@ -123,6 +123,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Consumers/List | open |
             kestrel.v1.Consumers/Receive | scoped | consumer:'$CONSUMER'
             kestrel.v1.Consumers/Ack | scoped | consumer:'$CONSUMER',receipts:'RECEIPT'
+            kestrel.v1.Consumers/Confirm | scoped | consumer:'$CONSUMER',receipts:'RECEIPT'
             kestrel.v1.Consumers/Nack | scoped | consumer:'$CONSUMER',receipts:'RECEIPT'
             kestrel.v1.Consumers/ListParked | scoped | consumer:'$CONSUMER'
             kestrel.v1.Consumers/Replay | scoped | consumer:'$CONSUMER'
@@ -188,6 +189,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             GET /v1/consumers/$CONSUMER | scoped |
             POST /v1/consumers/$CONSUMER/receive | scoped |
             POST /v1/consumers/$CONSUMER/ack | scoped | {receipts:['RECEIPT']}
+            POST /v1/consumers/$CONSUMER/confirm | scoped | {receipts:['RECEIPT']}
             POST /v1/consumers/$CONSUMER/nack | scoped | {receipts:['RECEIPT']}
             GET /v1/consumers/$CONSUMER/parked | scoped |
             POST /v1/consumers/$CONSUMER/replay | scoped |

@@ -91,8 +91,8 @@ class TokensTest extends SecureProcessTest {
             for (String method : methods) {
                 boolean forAdmins = (method.contains("Admin/") && !method.matches(".*/(Status|Top)"))
                         || method.matches(".*Consumers/(Put|Delete|Replay|Discard)");
-                boolean forbidden =
-                        forAdmins || (method.matches(".*/(Append|Abandon|Receive|Ack|Nack)") && grant == Grant.READ);
+                boolean forbidden = forAdmins
+                        || (method.matches(".*/(Append|Abandon|Receive|Confirm|Ack|Nack)") && grant == Grant.READ);
                 Status.Code code = call(channel, method);
                 if (forbidden) assertThat(code).as("%s by %s", method, grant).isEqualTo(Status.Code.PERMISSION_DENIED);
                 else
@@ -123,7 +123,7 @@ class TokensTest extends SecureProcessTest {
         routes.addAll(List.of(
                 "GET /dcb/read", "POST /dcb/append", "GET /v1/rules/a", "PUT /v1/rules/a", "DELETE /v1/rules/a"));
         Stream.of("GET", "PUT", "DELETE").forEach(method -> routes.add(method + " /v1/consumers/a"));
-        Stream.of("receive", "ack", "nack", "replay", "discard")
+        Stream.of("receive", "confirm", "ack", "nack", "replay", "discard")
                 .forEach(verb -> routes.add("POST /v1/consumers/a/" + verb));
         routes.add("GET /v1/consumers/a/parked");
         assertThat(routes).contains("POST /v1/append", "GET /v1/subscribe", "POST /v1/admin/vouch");
@@ -132,7 +132,7 @@ class TokensTest extends SecureProcessTest {
             assertThat(codeOf(route, null)).as(route).isEqualTo(401);
             assertThat(codeOf(route, Token.newSecret())).as(route).isEqualTo(401);
             boolean forAdmins = route.contains("/admin/") || route.matches("(PUT|DELETE) .*|.*/(replay|discard)");
-            boolean writes = route.matches(".*/(append|group|abandon|receive|ack|nack)");
+            boolean writes = route.matches(".*/(append|group|abandon|receive|confirm|ack|nack)");
             assertThat(codeOf(route, reader) == 403)
                     .as("%s is closed to readers", route)
                     .isEqualTo(forAdmins || writes);

@@ -28,6 +28,16 @@ public final class ConsumerCalls {
     /** A deadline that lies this far beyond the wait leaves time for the last question to the leader. */
     private static final long LAST_QUESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /**
+     * @param confirms whether the worker will say that it has the messages. If not, their attempts begin when they are sent.
+     * @param worker its name, or empty
+     */
+    public record Receive(int max, Duration patience, boolean confirms, String worker) {
+        public Receive {
+            confirms |= !worker.isEmpty();
+        }
+    }
+
     private final Consumers store;
     private final Caller caller;
     private final ScopedStore scoped;
@@ -69,8 +79,10 @@ public final class ConsumerCalls {
      *
      * @param answer sends the messages to the worker
      */
-    public void receive(String consumer, int max, Duration wait, Consumer<ReceivedMessages> answer) {
-        ConsumerLimits.validateReceive(max, wait);
+    public void receive(String consumer, Receive wanted, Consumer<ReceivedMessages> answer) {
+        Duration wait = wanted.patience();
+        ConsumerLimits.validateReceive(wanted.max(), wait);
+        ConsumerLimits.validateWorker(wanted.worker());
         if (!wait.isZero()) scoped.admission().requireRoomToStay(permit.token());
         allowed(consumer, Consistency.ANY);
         long timeoutNanos = caller.nanosLeft();
@@ -85,10 +97,16 @@ public final class ConsumerCalls {
             admission.admit();
             try {
                 ReceivedMessages received = store.receive(
-                        consumer, max, Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())), asking);
+                        consumer,
+                        wanted.worker(),
+                        wanted.max(),
+                        Duration.ofNanos(Math.max(0, untilNanos - System.nanoTime())),
+                        asking);
                 requireWanted(consumer, received.messages());
                 if (received.messages().isEmpty() && System.nanoTime() - untilNanos < 0) continue;
                 handOver(consumer, received, answer);
+                // A node that is closing may cut the answer off.
+                if (!wanted.confirms() && !admission.isClosing()) store.confirmHandOver(consumer, received.messages());
                 return;
             } finally {
                 admission.markAnswered();
@@ -113,8 +131,12 @@ public final class ConsumerCalls {
             store.giveBack(consumer, received.messages());
             throw unsent;
         }
-        // A node that is closing may cut the answer off.
-        if (!scoped.admission().isClosing()) store.confirmHandOver(consumer, received.messages());
+    }
+
+    public List<String> confirm(String consumer, String worker, List<String> receipts) {
+        ConsumerLimits.validate(receipts);
+        ConsumerLimits.validateWorker(worker);
+        return store.confirm(allowed(consumer, Consistency.ANY), worker, receipts, caller);
     }
 
     /** @param nack null to acknowledge */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.ConsumerCalls;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Position;
@@ -39,6 +40,10 @@ final class ConsumerService {
                 .unary(LIST, (_, call) -> list(call))
                 .streaming(MessagesCodec.RECEIVE, ConsumerService::receive)
                 .unary(
+                        ConsumersGrpc.getConfirmMethod(),
+                        (request, call) -> settled(call.consumers()
+                                .confirm(request.getConsumer(), request.getWorker(), request.getReceiptsList())))
+                .unary(
                         ConsumersGrpc.getAckMethod(),
                         (request, call) -> settled(
                                 call.consumers().settle(request.getConsumer(), request.getReceiptsList(), null)))
@@ -71,8 +76,11 @@ final class ConsumerService {
         call.consumers()
                 .receive(
                         request.getConsumer(),
-                        max,
-                        Duration.ofMillis(request.getWaitMillis()),
+                        new ConsumerCalls.Receive(
+                                max,
+                                Duration.ofMillis(request.getWaitMillis()),
+                                request.getConfirms(),
+                                request.getWorker()),
                         received -> out.accept(MessagesCodec.write(received)));
     }
 

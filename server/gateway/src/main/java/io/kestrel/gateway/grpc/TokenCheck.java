@@ -28,6 +28,7 @@ final class TokenCheck {
             Map.entry("kestrel.v1.Consumers/List", Grant.READ),
             Map.entry("kestrel.v1.Consumers/ListParked", Grant.READ),
             Map.entry("kestrel.v1.Consumers/Receive", Grant.APPEND),
+            Map.entry("kestrel.v1.Consumers/Confirm", Grant.APPEND),
             Map.entry("kestrel.v1.Consumers/Ack", Grant.APPEND),
             Map.entry("kestrel.v1.Consumers/Nack", Grant.APPEND),
             Map.entry("kestrel.v1.Consumers/Put", Grant.RULES),

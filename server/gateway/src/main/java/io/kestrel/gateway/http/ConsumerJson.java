@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.call.ConsumerCalls.Receive;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.ConsumerMessage;
@@ -13,12 +14,13 @@ import io.kestrel.model.Receipt;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The bodies of the routes about consumers. Their limits are checked afterwards. */
 final class ConsumerJson {
-    record Receive(int max, Duration patience) {
-        static final Receive ONE_AT_ONCE = new Receive(1, Duration.ZERO);
-    }
+    static final Receive ONE_AT_ONCE = new Receive(1, Duration.ZERO, false, "");
+
+    record Confirm(String worker, List<String> receipts) {}
 
     record Settle(List<String> receipts, Nack nack) {}
 
@@ -47,12 +49,35 @@ final class ConsumerJson {
     }
 
     static Receive receive(JsonIn in) {
-        Receive read = Receive.ONE_AT_ONCE;
-        for (String field : in.fields("max", "waitMillis"))
-            read = field.equals("max")
-                    ? new Receive(smallNumber(in), read.patience())
-                    : new Receive(read.max(), Duration.ofMillis(in.wholeNumber()));
-        return read;
+        int max = ONE_AT_ONCE.max();
+        Duration patience = ONE_AT_ONCE.patience();
+        boolean confirms = false;
+        String worker = "";
+        for (String field : in.fields("max", "waitMillis", "confirms", "worker")) {
+            switch (field) {
+                case "max" -> max = smallNumber(in);
+                case "waitMillis" -> patience = Duration.ofMillis(in.wholeNumber());
+                case "confirms" -> confirms = in.flag();
+                default -> worker = in.string();
+            }
+        }
+        return new Receive(max, patience, confirms, worker);
+    }
+
+    static Confirm confirm(JsonIn in) {
+        List<String> receipts = null;
+        String worker = "";
+        for (String field : in.fields("receipts", "worker")) {
+            if (field.equals("worker")) worker = in.string();
+            else receipts = in.list(ConsumerLimits.MESSAGES, JsonIn::string);
+        }
+        return new Confirm(worker, required(receipts));
+    }
+
+    private static List<String> required(@Nullable List<String> receipts) {
+        if (receipts == null)
+            throw InvalidRequestException.malformed("receipts", "is missing; list those of the messages");
+        return receipts;
     }
 
     static List<String> ack(JsonIn in) {
@@ -76,9 +101,7 @@ final class ConsumerJson {
                 default -> failed = !in.flag();
             }
         }
-        if (receipts == null)
-            throw InvalidRequestException.malformed("receipts", "is missing; list those of the messages");
-        return new Settle(receipts, new Nack(failed, error, delay));
+        return new Settle(required(receipts), new Nack(failed, error, delay));
     }
 
     /** An append's {@code ack}. */

@@ -45,6 +45,8 @@ final class ConsumerRoutes {
                                         (request, calls) -> calls.delete(nameIn(request), request.idempotencyKey())))
                         .needing(Grant.RULES),
                 Route.post(ONE + "/receive", ConsumerRoutes::receive).needing(Grant.APPEND),
+                Route.post(ONE + "/confirm", changing("stale", ConsumerRoutes::confirm))
+                        .needing(Grant.APPEND),
                 Route.post(ONE + "/ack", changing("stale", ConsumerRoutes::ack)).needing(Grant.APPEND),
                 Route.post(ONE + "/nack", changing("stale", ConsumerRoutes::nack))
                         .needing(Grant.APPEND),
@@ -69,13 +71,17 @@ final class ConsumerRoutes {
     }
 
     private static void receive(Request request, Call call, Response response) {
-        var wanted = request.hasBody() ? request.json(ConsumerJson::receive) : ConsumerJson.Receive.ONE_AT_ONCE;
+        var wanted = request.hasBody() ? request.json(ConsumerJson::receive) : ConsumerJson.ONE_AT_ONCE;
         call.consumers()
                 .receive(
                         nameIn(request),
-                        wanted.max(),
-                        wanted.patience(),
+                        wanted,
                         received -> sendList(response, "messages", received.messages(), ConsumerJson::write));
+    }
+
+    private static List<String> confirm(Request request, ConsumerCalls calls) {
+        ConsumerJson.Confirm given = request.json(ConsumerJson::confirm);
+        return calls.confirm(nameIn(request), given.worker(), given.receipts());
     }
 
     private static List<String> ack(Request request, ConsumerCalls calls) {

@@ -283,6 +283,8 @@ paths:
               properties:
                 max: {type: integer, minimum: 1, maximum: 10000, default: 1}
                 waitMillis: {type: integer, minimum: 0, maximum: 60000, default: 0, description: How long to wait for the first.}
+                confirms: {type: boolean, description: "The caller will confirm what it gets, so an answer that is lost costs no attempt."}
+                worker: {type: string, description: The name under which it does so. It implies `confirms`.}
       responses:
         "200":
           description: About a megabyte at most, unless one message is larger.
@@ -299,6 +301,25 @@ paths:
                         receipt: {type: string}
                         attempt: {type: integer, minimum: 1}
                         events: {type: array, items: {$ref: "#/components/schemas/StoredEvent"}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/consumers/{name}/confirm:
+    parameters: [{$ref: "#/components/parameters/ConsumerName"}]
+    post:
+      operationId: confirm
+      summary: Say that messages have arrived, or are still being handled
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [receipts]
+              properties:
+                receipts: {$ref: "#/components/schemas/Receipts"}
+                worker: {type: string, description: "A name that no other worker has had. With one, list all messages that you are at, after each receive and every second."}
+      responses:
+        "200": {$ref: "#/components/responses/Settled"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/consumers/{name}/ack:
     parameters: [{$ref: "#/components/parameters/ConsumerName"}]

@@ -44,9 +44,22 @@ public interface Consumers {
 
     /**
      * It waits for a fraction of a second at most, so that a caller can find out between calls whether its client is still there. The
-     * caller must then {@link #confirmHandOver} or {@link #giveBack}.
+     * caller must then {@link #confirmHandOver} or {@link #giveBack}, unless the worker will {@link #confirm}.
+     *
+     * @param worker its name, or empty
      */
-    ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller);
+    ReceivedMessages receive(String consumer, String worker, int max, Duration wait, Caller caller);
+
+    default ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller) {
+        return receive(consumer, "", max, wait, caller);
+    }
+
+    /**
+     * The worker has these messages. Returns the receipts that have ended.
+     *
+     * @param worker its name, and then they are all that it has. Or else empty.
+     */
+    List<String> confirm(String consumer, String worker, List<String> receipts, Caller caller);
 
     /** These have been sent to the worker, so its time runs, and they cost an attempt if it runs out. This neither blocks nor fails. */
     void confirmHandOver(String consumer, List<ConsumerMessage> messages);

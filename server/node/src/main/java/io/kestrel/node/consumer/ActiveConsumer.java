@@ -37,6 +37,7 @@ final class ActiveConsumer {
     private final Lock lock;
     private final ChangeLog changes;
     private final BooleanSupplier keepsDelays;
+    private final BooleanSupplier mayRunAlone;
     private final MessageFinder finder;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     /** The index shows a message as parked for a moment after it was replayed, and must not be believed until then. */
@@ -54,7 +55,13 @@ final class ActiveConsumer {
     boolean isQuick;
 
     ActiveConsumer(
-            StoredConsumer consumer, Lock lock, AppliedLog applied, ChangeLog changes, BooleanSupplier keepsDelays) {
+            StoredConsumer consumer,
+            Lock lock,
+            AppliedLog applied,
+            ChangeLog changes,
+            BooleanSupplier keepsDelays,
+            BooleanSupplier mayRunAlone) {
+        this.mayRunAlone = mayRunAlone;
         this.keepsDelays = keepsDelays;
         this.name = consumer.definition().name();
         this.rows = new ConsumerRows(consumer.id());
@@ -97,9 +104,10 @@ final class ActiveConsumer {
             Waiter next = each.next();
             long nowNanos = System.nanoTime();
             if (next.demand().largestEventBytes() <= exhaustedBytes || nowNanos - next.deadlineNanos() >= 0) continue;
-            List<Dealt> dealt = source.deal(next.demand(), nowNanos);
+            List<Dealt> dealt =
+                    source.deal(next.demand(), source.tellsWorkersApart() && mayRunAlone.getAsBoolean(), nowNanos);
             if (dealt.isEmpty()) {
-                exhaustedBytes = next.demand().largestEventBytes();
+                if (!source.tellsWorkersApart()) exhaustedBytes = next.demand().largestEventBytes();
             } else {
                 each.remove();
                 next.answer().complete(offer(dealt, 0));
@@ -142,6 +150,7 @@ final class ActiveConsumer {
         giveKeys(target, view);
         boolean more = !stored.isDone() && stored.step(new StoredState(target, view));
         hasLoadedWhatFits |= !more || stored.hasAllMessages();
+        more |= giveHandlersKeys(target, view);
         if (locked(() -> unparked.isPassedBy(view) && target.wantsToReplay())) goOnWithReplay(target, view);
         if (stored.isDone()) Dealer.runHolding(lock, target::unclog);
         more |= refill(target, view);
@@ -152,6 +161,7 @@ final class ActiveConsumer {
         if (!(rows.progress(view) instanceof ConsumerProgress progress)) return false;
         long firstSerial = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
         var opened = new Dispatcher(firstDefinition, progress, 0, firstSerial);
+        opened.awaitWorkers(rows.busyWorkers(view), System.nanoTime());
         loader = new StateLoader(opened, lock);
         Dealer.runHolding(lock, () -> dispatcher = opened);
         return true;
@@ -162,6 +172,17 @@ final class ActiveConsumer {
         if (position == 0) return;
         MessageOutline whole = finder.outline(view, new long[] {position}).getFirst();
         Dealer.runHolding(lock, () -> target.giveKeys(whole));
+    }
+
+    private boolean giveHandlersKeys(Dispatcher target, IndexView view) {
+        long dueNanos = System.nanoTime() + MessageFinder.STEP_NANOS;
+        do {
+            long position = locked(target::handlerAwaitingKeys);
+            if (position == 0) return false;
+            MessageOutline whole = finder.messageAt(view, position);
+            Dealer.runHolding(lock, () -> target.giveHandlerKeys(position, whole));
+        } while (System.nanoTime() - dueNanos < 0);
+        return true;
     }
 
     /** Only this thread moves the frontier and the deferrals, so they stay as they are during a search. */

@@ -33,10 +33,11 @@ import org.jspecify.annotations.Nullable;
  * c s id:8 k tag        the position from which this order key is deferred
  * c s id:8 o start:8    (offset (failures * 2 + held) [writtenMillis delayMillis])*, for the open messages of a page
  * c s id:8 p position:8 last:8 attempts:8 error [duringReplay:8]
+ * c s id:8 w            worker:8*, those that are {@linkplain RunningHandlers busy}
  * c t id:8              1, while a deleted consumer's rows are being removed
  * </pre>
  *
- * An offset has 256 added if a delay follows, which takes entry format 5. A leader of format 4 reads no {@code c r} row, and neither
+ * An offset has 256 added if a delay follows, which takes entry format 5. A leader of format 4 reads no {@code c r} or {@code w} row, and neither
  * reads nor writes the id of a replay or what follows that in its row.
  */
 record ConsumerRows(long id) {
@@ -113,6 +114,14 @@ record ConsumerRows(long id) {
                 in.number(),
                 in.hasMore() ? in.number() : 0,
                 in.hasMore() ? in.number() : frontier);
+    }
+
+    List<Long> busyWorkers(IndexView view) {
+        List<Long> workers = new ArrayList<>();
+        if (get(view, part('w')) instanceof Row row) {
+            for (var in = new Decoder(row.value()); in.hasMore(); ) workers.add(in.number());
+        }
+        return workers;
     }
 
     /** The open messages of the first page that begins here or later, in order. */
@@ -207,6 +216,13 @@ record ConsumerRows(long id) {
                         .number(now.replayId())
                         .number(now.lastReplayed());
                 write(part('h'), value.toBytes());
+            }
+
+            @Override
+            public void busyWorkers(List<Long> workers) {
+                var value = new Encoder();
+                for (long worker : workers) value.number(worker);
+                write(part('w'), workers.isEmpty() ? null : value.toBytes());
             }
 
             @Override

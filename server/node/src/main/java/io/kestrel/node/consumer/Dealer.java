@@ -176,6 +176,13 @@ public final class Dealer {
         return areHandedOver ? call(() -> CompletableFuture.completedFuture(renewal.get())) : change(renewal);
     }
 
+    /** See {@link Dispatcher#confirm}. The worker begins on the answer, so by then every later leader must know that it is busy. */
+    CompletableFuture<BitSet> confirm(String name, long worker, List<Lease> leases) {
+        return change(() -> activate(name).dispatcher() instanceof Dispatcher dispatcher
+                ? dispatcher.confirm(worker, leases, System.nanoTime())
+                : use(name, leases, (_, _) -> false));
+    }
+
     private BitSet use(String name, List<Lease> leases, BiPredicate<Dispatcher, Lease> use) {
         var stale = new BitSet();
         Dispatcher dispatcher = activate(name).dispatcher();
@@ -382,7 +389,14 @@ public final class Dealer {
                         lock,
                         host.state().applied(),
                         changes,
-                        () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS));
+                        () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS,
+                        this::hasNoLoneAttemptOut));
+    }
+
+    private boolean hasNoLoneAttemptOut() {
+        return active.values().stream()
+                .noneMatch(
+                        each -> each.dispatcher() instanceof Dispatcher dispatcher && dispatcher.hasLoneAttemptOut());
     }
 
     /** Returns false if it has been deleted. */

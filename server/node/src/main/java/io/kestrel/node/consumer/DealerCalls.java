@@ -7,6 +7,7 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Receipt;
 import io.kestrel.node.api.Caller;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,7 +47,7 @@ final class DealerCalls {
                 dealer.put(in.bytes(), origin(in, deadlineNanos)).thenApply(count -> new Encoder().flag(count > 0));
             case DELETE ->
                 dealer.delete(in.text(), origin(in, deadlineNanos)).thenApply(count -> new Encoder().flag(count > 0));
-            case RECEIVE -> answerReceive(dealer, in, deadlineNanos).thenApply(DealerCalls::encode);
+            case RECEIVE -> answerReceive(dealer, in, deadlineNanos);
             case SETTLE -> answerSettle(dealer, in).thenApply(DealerCalls::encodeStale);
             case RENEW -> answerRenew(dealer, in).thenApply(DealerCalls::encodeStale);
             case HOLDS -> dealer.holds(new Receipt(in.text(), in.text())).thenApply(holds -> new Encoder().flag(holds));
@@ -104,17 +105,37 @@ final class DealerCalls {
                 .flag();
     }
 
-    /** The last number of the call, and all that follows the messages in its answer, lie where protocol 4 does not look. */
+    /** Every release must derive the same number from a name. */
+    static long workerNamed(String name) {
+        return name.isEmpty()
+                ? RunningHandlers.NO_WORKER
+                : UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits() >>> 1;
+    }
+
+    /** The last two numbers lie where protocol 4 does not look, and so does all that follows the messages in the answer. */
+    private static Encoder receiving(String consumer, Demand demand, long waitNanos) {
+        return new Encoder()
+                .choice(Kind.RECEIVE)
+                .text(consumer)
+                .number(demand.mostMessages())
+                .number(demand.mostEventBytes())
+                .number(waitNanos)
+                .number(demand.largestEventBytes())
+                .number(demand.worker());
+    }
+
+    /**
+     * Answers as {@link #settle} does. It travels as a demand for no message, which a leader of protocol 4 can answer too. That one calls
+     * no receipt stale.
+     */
+    BitSet confirm(String consumer, long worker, List<Lease> leases, Caller caller) {
+        Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, 0, 0, true, worker), 0)), caller);
+        in.number();
+        return BitSet.valueOf(in.bytes());
+    }
+
     Offer receive(String consumer, Demand demand, long waitNanos, Caller caller) {
-        Decoder in = link.call(
-                new Encoder()
-                        .choice(Kind.RECEIVE)
-                        .text(consumer)
-                        .number(demand.mostMessages())
-                        .number(demand.mostEventBytes())
-                        .number(waitNanos)
-                        .number(demand.largestEventBytes()),
-                caller);
+        Decoder in = link.call(receiving(consumer, demand, waitNanos), caller);
         List<Dealt> dealt = new ArrayList<>();
         long serial = in.number();
         for (var numbers = new Varints.Reader(in.bytes()); numbers.hasNext(); ) {
@@ -130,14 +151,20 @@ final class DealerCalls {
                 : new Offer(dealt, 0, "", 0, Duration.ZERO);
     }
 
-    private static CompletableFuture<Offer> answerReceive(Dealer dealer, Decoder in, long deadlineNanos) {
+    private static CompletableFuture<Encoder> answerReceive(Dealer dealer, Decoder in, long deadlineNanos) {
         String consumer = in.text();
         int max = (int) in.number();
         long mostBytes = in.number();
         long waitNanos = in.number();
         boolean confirms = in.hasMore();
-        var demand = new Demand(max, mostBytes, confirms ? in.number() : Long.MAX_VALUE, confirms);
-        return dealer.receive(consumer, demand, waitNanos, deadlineNanos);
+        long largestBytes = confirms ? in.number() : Long.MAX_VALUE;
+        long worker = in.hasMore() ? in.number() : RunningHandlers.NO_WORKER;
+        if (max == 0)
+            return dealer.confirm(consumer, worker, leasesAtEnd(in))
+                    .thenApply(stale -> new Encoder().number(0).bytes(stale.toByteArray()));
+        return dealer.receive(
+                        consumer, new Demand(max, mostBytes, largestBytes, confirms, worker), waitNanos, deadlineNanos)
+                .thenApply(DealerCalls::encode);
     }
 
     private static Encoder encode(Offer offer) {

@@ -10,6 +10,7 @@ import io.kestrel.node.consumer.OpenMessage.Delivery;
 import io.kestrel.node.consumer.OpenMessage.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +46,9 @@ final class Dispatcher {
 
     private static final int MOST_UNRECORDED_BYTES = 128 * StateChanges.ROW_BYTES;
     private static final int MOST_TIMERS_AT_ONCE = 1024;
+    /** For a message that waits for news of a handler. */
+    private static final long RECHECK_NANOS = 250_000_000;
+
     private static final String TIMED_OUT = "it was not acknowledged in time";
     private static final String LIMIT_LOWERED = "it had failed as often as the lowered maxAttempts allows";
 
@@ -61,6 +65,8 @@ final class Dispatcher {
 
     private final OrderKeys keys = new OrderKeys();
     private final MemoryShare share = new MemoryShare(keys);
+    private final LoneAttempts lone = new LoneAttempts();
+    private final RunningHandlers handlers;
     private ConsumerDefinition definition;
     private long lastSerial;
     private long departures;
@@ -93,6 +99,7 @@ final class Dispatcher {
     /** @param firstSerial positive, and far from that of any other dispatcher, so that their receipts differ */
     Dispatcher(ConsumerDefinition definition, ConsumerProgress progress, long mostBytes, long firstSerial) {
         this.definition = definition;
+        this.handlers = new RunningHandlers(!definition.orderBy().isEmpty());
         this.lastSerial = firstSerial;
         this.frontier = progress.frontier();
         this.recordedFrontier = frontier;
@@ -104,6 +111,11 @@ final class Dispatcher {
         this.lastReplayed = progress.lastReplayed();
         this.storedSettledThrough = progress.settledThrough();
         share.resize(mostBytes, 0);
+    }
+
+    /** See {@link RunningHandlers#await}. */
+    void awaitWorkers(List<Long> workers, long nowNanos) {
+        handlers.await(workers, nowNanos);
     }
 
     /** Takes the next stored page, once all of the last one is {@linkplain #reopen open}. */
@@ -222,6 +234,15 @@ final class Dispatcher {
         share.giveKeys(whole);
     }
 
+    /** The position of a message that a handler is still at, or zero. Nothing is dealt until it has been given that one's keys. */
+    long handlerAwaitingKeys() {
+        return handlers.awaitingKeys();
+    }
+
+    void giveHandlerKeys(long position, @Nullable MessageOutline whole) {
+        handlers.giveKeys(position, whole, share.roomForHandlers());
+    }
+
     /** How many messages have left its memory. */
     long departures() {
         return departures;
@@ -324,25 +345,79 @@ final class Dispatcher {
         return true;
     }
 
-    /** The oldest messages that may go out, or the suspects of one turn. */
-    List<Dealt> deal(Demand demand, long nowNanos) {
+    /**
+     * The oldest messages that may go out, or the suspects of one turn, or one that must run alone.
+     *
+     * @param mayRunAlone false while another consumer has such a message out, whose worker may be in the same process
+     */
+    List<Dealt> deal(Demand demand, boolean mayRunAlone, long nowNanos) {
+        if (!mayDeal() || runsAlone(demand.worker())) return List.of();
+        while (mayRunAlone && lone.next(demand) instanceof OpenMessage message) {
+            if (postpones(message, nowNanos)) continue;
+            if (!handlers.runsAny(demand.worker(), this::isInTime)) return List.of(dealOne(message, demand, nowNanos));
+            if (lone.drains(demand.worker(), nowNanos)) return List.of();
+            break;
+        }
         List<Dealt> dealt = new ArrayList<>();
         long bytes = 0;
-        for (var message = ready.next(demand, definition.maxAttempts());
-                message != null && dealt.size() < demand.mostMessages();
-                message = ready.nextInAnswer(demand, message, dealt.size(), definition.maxAttempts())) {
+        for (OpenMessage last = null; dealt.size() < demand.mostMessages(); ) {
+            OpenMessage message = last == null
+                    ? ready.next(demand, definition.maxAttempts())
+                    : ready.nextInAnswer(demand, last, dealt.size(), definition.maxAttempts());
+            if (message == null) break;
+            if (postpones(message, nowNanos)) continue;
             bytes += message.outline.eventBytes();
             if (bytes > demand.mostEventBytes() && !dealt.isEmpty()) break;
-            message.serial = ++lastSerial;
-            lease(message, demand.confirms() ? Delivery.OFFERED : Delivery.HANDED_OVER, nowNanos);
-            dealt.add(new Dealt(
-                    message.outline.events(), message.serial, message.failures + 1, message.outline.eventBytes()));
+            dealt.add(dealOne(message, demand, nowNanos));
+            last = message;
         }
         return dealt;
     }
 
+    private Dealt dealOne(OpenMessage message, Demand demand, long nowNanos) {
+        message.serial = ++lastSerial;
+        message.hasNamedWorker = false;
+        lease(message, demand.confirms() ? Delivery.OFFERED : Delivery.HANDED_OVER, nowNanos);
+        return new Dealt(message.outline.events(), message.serial, message.failures + 1, message.outline.eventBytes());
+    }
+
+    private boolean mayDeal() {
+        return handlers.knowsAll() && handlers.size() <= mostHandlers();
+    }
+
+    private long mostHandlers() {
+        return open.size() + RunningHandlers.fittingIn(share.roomForHandlers());
+    }
+
+    private boolean runsAlone(long worker) {
+        return worker != RunningHandlers.NO_WORKER
+                && lone.leased() instanceof OpenMessage message
+                && handlers.workerOf(message.lease()) == worker;
+    }
+
+    private boolean isInTime(Lease lease) {
+        return leased(lease) instanceof OpenMessage message && message.state == State.LEASED;
+    }
+
+    private boolean postpones(OpenMessage message, long nowNanos) {
+        if (!handlers.holdUp(
+                message, share.lacksItsKeys(message), definition.ackWithin().toNanos(), nowNanos)) return false;
+        message.dueNanos = nowNanos + RECHECK_NANOS;
+        move(message, State.DELAYED);
+        return true;
+    }
+
     boolean hasReady() {
-        return ready.next(Demand.ANY, definition.maxAttempts()) != null;
+        return mayDeal() && (ready.next(Demand.ANY, definition.maxAttempts()) != null || lone.next(Demand.ANY) != null);
+    }
+
+    boolean hasLoneAttemptOut() {
+        return lone.leased() != null;
+    }
+
+    /** If not, a demand that gets nothing shows that none of its size would. */
+    boolean tellsWorkersApart() {
+        return hasLoneAttemptOut() || lone.next(Demand.ANY) != null;
     }
 
     long tooLargeFor(Demand demand) {
@@ -356,9 +431,32 @@ final class Dispatcher {
      */
     boolean renew(Lease lease, boolean isHandedOver, long nowNanos) {
         if (!(leased(lease) instanceof OpenMessage message)) return false;
-        if (message.delivery == Delivery.OFFERED)
+        // A worker that was taken for dead gets no more time, which would count as time alone.
+        if (message.delivery == Delivery.OFFERED && (message.state == State.LEASED || !message.hasNamedWorker))
             lease(message, isHandedOver ? Delivery.HANDED_OVER : Delivery.OFFERED, nowNanos);
         return true;
+    }
+
+    /**
+     * A worker has these messages. If it has a name, they are all that it has.
+     *
+     * @return the numbers, in the list, of the receipts that have ended
+     */
+    BitSet confirm(long worker, List<Lease> leases, long nowNanos) {
+        boolean isNamed = worker != RunningHandlers.NO_WORKER;
+        var stale = new BitSet();
+        for (int i = 0; i < leases.size(); i++) {
+            stale.set(i, !renew(leases.get(i), true, nowNanos));
+            if (isNamed && leased(leases.get(i)) instanceof OpenMessage message) message.hasNamedWorker = true;
+        }
+        if (isNamed)
+            handlers.confirm(
+                    worker,
+                    leases.stream().filter(lease -> lease.position() > 0).toList(),
+                    this::holds,
+                    mostHandlers(),
+                    nowNanos);
+        return stale;
     }
 
     private void lease(OpenMessage message, Delivery delivery, long nowNanos) {
@@ -387,16 +485,18 @@ final class Dispatcher {
         return message.serial != OpenMessage.NO_RECEIPT && message.serial == lease.serial();
     }
 
-    /** Returns false, and does nothing, if the receipt has ended. */
+    /** Returns false, and leaves the message alone, if the receipt has ended. */
     boolean acknowledge(Lease lease) {
+        handlers.end(lease);
         if (!(leased(lease) instanceof OpenMessage message)) return false;
         message.delivery = Delivery.HANDED_OVER;
         settle(message);
         return true;
     }
 
-    /** Returns false, and does nothing, if the receipt has ended. */
+    /** Returns false, and leaves the message alone, if the receipt has ended. */
     boolean giveBack(Lease lease, Nack nack, long nowNanos) {
+        handlers.end(lease);
         if (!(leased(lease) instanceof OpenMessage message)) return false;
         message.serial = OpenMessage.NO_RECEIPT;
         if (nack.failed() && message.delivery != Delivery.TIMED_OUT) {
@@ -415,6 +515,7 @@ final class Dispatcher {
 
     /** It may leave some that are due to the next call. */
     void onTime(long nowNanos) {
+        handlers.onTime(nowNanos);
         for (int fired = 0; fired < MOST_TIMERS_AT_ONCE && nanosToNextDue(nowNanos) <= 0; fired++) {
             OpenMessage message = spent.isEmpty() ? timers.first() : spent.getFirst();
             if (message.state == State.SPENT && isSpent(message)) {
@@ -424,13 +525,31 @@ final class Dispatcher {
             if (message.state == State.DELAYED) {
                 message.hasDelay = false;
             } else if (message.state == State.LEASED && message.delivery == Delivery.HANDED_OVER) {
-                message.delivery = Delivery.TIMED_OUT;
-                if (!survivesFailure(message, TIMED_OUT)) continue;
-                message.isSuspect = hasFailedOften(message);
+                timeOut(message, nowNanos);
+                continue;
             }
             release(message);
         }
         ready.onTime(nowNanos, definition.ackWithin().toNanos());
+    }
+
+    private void timeOut(OpenMessage message, long nowNanos) {
+        boolean mayBeBlameless = message.hasNamedWorker
+                && !message.mustRunAlone
+                && message.failures + 1 >= definition.maxAttempts()
+                && !handlers.hasRunFor(message.lease(), definition.ackWithin().toNanos());
+        if (mayBeBlameless && handlers.workerOf(message.lease()) != RunningHandlers.NO_WORKER) {
+            // Its worker's next word, or its silence, will tell a slow handler from a crash.
+            timers.remove(message);
+            message.dueNanos = nowNanos + RECHECK_NANOS;
+            timers.add(message);
+            return;
+        }
+        message.delivery = mayBeBlameless ? Delivery.OFFERED : Delivery.TIMED_OUT;
+        if (!mayBeBlameless && !survivesFailure(message, TIMED_OUT)) return;
+        message.mustRunAlone = mayBeBlameless;
+        message.isSuspect = !mayBeBlameless && hasFailedOften(message);
+        release(message);
     }
 
     private boolean isSpent(OpenMessage message) {
@@ -457,6 +576,7 @@ final class Dispatcher {
     /** Counts a failed attempt. Returns false if that has parked the message. */
     private boolean survivesFailure(OpenMessage message, String error) {
         message.failures++;
+        message.mustRunAlone = false;
         record(message);
         if (!isSpent(message)) return true;
         park(message, error);
@@ -557,6 +677,7 @@ final class Dispatcher {
 
     boolean hasChangesToRecord() {
         return mustRecord
+                || handlers.hasChanges()
                 || frontier - recordedFrontier >= MOST_UNRECORDED_POSITIONS
                 || unrecordedBytes() >= MOST_UNRECORDED_BYTES;
     }
@@ -594,6 +715,7 @@ final class Dispatcher {
         changedStoredPages.forEach(sink::page);
         changedStoredPages.clear();
         keys.takeChanges(sink);
+        handlers.takeChanges(sink);
         changedParked.forEach((position, row) -> sink.parked(position, row.message(), row.duringReplay()));
         changedErrorBytes = 0;
         changedParked.clear();
@@ -624,6 +746,7 @@ final class Dispatcher {
 
     private void settle(OpenMessage message) {
         move(message, State.SETTLING);
+        handlers.onSettled(message.position);
         open.remove(message.position);
         unsettledEvents -= message.outline.events().count();
         settling.add(message);
@@ -643,6 +766,7 @@ final class Dispatcher {
     private void move(OpenMessage message, State next) {
         check(message.keysAwaited == 0, "a message would pass an earlier one on its key");
         ready.remove(message);
+        lone.onMove(message, next);
         switch (message.state) {
             case BLOCKED -> deferrable.remove(message);
             case LEASED, DELAYED -> timers.remove(message);
@@ -651,7 +775,9 @@ final class Dispatcher {
         }
         message.state = next;
         switch (next) {
-            case READY -> ready.add(message);
+            case READY -> {
+                if (!message.mustRunAlone) ready.add(message);
+            }
             case DELAYED -> timers.add(message);
             case SPENT -> spent.add(message);
             case BLOCKED, LEASED, HELD, SETTLING -> {}

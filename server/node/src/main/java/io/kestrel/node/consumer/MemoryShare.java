@@ -79,6 +79,15 @@ final class MemoryShare {
         return missingKeyBytes > 0 && messageBytes + missingKeyBytes <= mostBytes ? keyless : null;
     }
 
+    boolean lacksItsKeys(OpenMessage message) {
+        return message.equals(keyless);
+    }
+
+    /** For what is kept of handlers that outlast their messages. It comes on top of the share. */
+    long roomForHandlers() {
+        return mostBytes / 2 + 4 * SLACK_BYTES;
+    }
+
     void giveKeys(MessageOutline whole) {
         if (!(keyless instanceof OpenMessage message) || message.position != whole.first()) return;
         messageBytes += missingKeyBytes;

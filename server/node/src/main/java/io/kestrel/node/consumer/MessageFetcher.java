@@ -43,10 +43,10 @@ final class MessageFetcher {
         this.reads = reads;
     }
 
-    ReceivedMessages receive(String consumer, int max, Duration wait, Caller worker) {
-        Caller caller = worker.nanosLeft() > 2 * LONGEST_ATTEMPT.toNanos() ? worker.forAtMost(LONGEST_ATTEMPT) : worker;
+    ReceivedMessages receive(String consumer, long worker, int max, Duration wait, Caller call) {
+        Caller caller = call.nanosLeft() > 2 * LONGEST_ATTEMPT.toNanos() ? call.forAtMost(LONGEST_ATTEMPT) : call;
         long largestBytes = caller.charge().mostGrowth() / AnswerSize.COPIES;
-        var demand = new Demand(max, Math.min(ANSWER_BYTES, largestBytes), largestBytes, true);
+        var demand = new Demand(max, Math.min(ANSWER_BYTES, largestBytes), largestBytes, true, worker);
         while (true) {
             long askedNanos = System.nanoTime();
             long waitNanos = Math.min(Math.min(wait.toNanos(), LONGEST_WAIT.toNanos()), caller.nanosLeft() / 4);

@@ -86,6 +86,14 @@ final class MessageFinder {
         return outline(view, query(view), positions, 0, System.nanoTime() + STEP_NANOS);
     }
 
+    /** For a position that a worker has named. Null if no message has an event there. */
+    @Nullable
+    MessageOutline messageAt(IndexView view, long position) {
+        if (position <= startsAfter || position > view.head()) return null;
+        long[] found = view.find(query(view), position - 1, position, false, 1);
+        return found.length == 0 ? null : outline(view, found).getFirst();
+    }
+
     /** @param completeThrough as far as here, these events are all that match the query in their appends */
     private List<MessageOutline> outline(
             IndexView view, Query query, long[] events, long completeThrough, long dueNanos) {

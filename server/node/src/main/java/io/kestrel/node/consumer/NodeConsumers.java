@@ -104,8 +104,18 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public ReceivedMessages receive(String consumer, int max, Duration wait, Caller caller) {
-        return fetcher.receive(consumer, max, wait, caller);
+    public ReceivedMessages receive(String consumer, String worker, int max, Duration wait, Caller caller) {
+        return fetcher.receive(consumer, DealerCalls.workerNamed(worker), max, wait, caller);
+    }
+
+    @Override
+    public List<String> confirm(String consumer, String worker, List<String> receipts, Caller caller) {
+        BitSet stale = leader.confirm(
+                consumer,
+                DealerCalls.workerNamed(worker),
+                receipts.stream().map(Lease::parse).toList(),
+                caller);
+        return stale.stream().mapToObj(receipts::get).toList();
     }
 
     @Override

@@ -26,7 +26,7 @@ final class OpenMessage {
 
     /** How far the newest delivery has come. Only one that has reached a worker is an attempt. */
     enum Delivery {
-        /** Its node has not said that it has handed the message on. */
+        /** Neither its node nor its worker has confirmed it. */
         OFFERED,
         HANDED_OVER,
         /** It has been counted as a failed attempt. */
@@ -47,6 +47,10 @@ final class OpenMessage {
     int failures;
     /** It keeps timing out, so it may be what kills its workers. */
     boolean isSuspect;
+    /** A named worker has confirmed its newest delivery, so that worker's silence would show a crash. */
+    boolean hasNamedWorker;
+    /** See {@link LoneAttempts}. */
+    boolean mustRunAlone;
     /** Of the one receipt that holds for it. */
     long serial = NO_RECEIPT;
     /** It may not go out before it is due. After a change of leader, such a message can be BLOCKED by a replayed one. */
@@ -57,5 +61,9 @@ final class OpenMessage {
     OpenMessage(MessageOutline outline) {
         this.outline = outline;
         this.position = outline.first();
+    }
+
+    Lease lease() {
+        return new Lease(position, serial);
     }
 }

@@ -21,6 +21,9 @@ interface StateChanges {
 
     void progress(ConsumerProgress progress);
 
+    /** All workers that a new leader must hear before it deals. */
+    void busyWorkers(List<Long> workers);
+
     /** All open messages of the page that begins at this position. There may be none. */
     void page(long start, List<Entry> open);
 

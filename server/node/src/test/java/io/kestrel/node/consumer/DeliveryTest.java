@@ -118,7 +118,7 @@ class DeliveryTest {
     @Test
     void whatIsDealtToANodeOfThePreviousReleaseCountsAtOnce() {
         var world = withOneMessage(1);
-        world.dispatcher.deal(new Demand(1, 100, 100, false), world.nowNanos);
+        world.dispatcher.deal(new Demand(1, 100, 100, false), true, world.nowNanos);
 
         world.pass(30);
 

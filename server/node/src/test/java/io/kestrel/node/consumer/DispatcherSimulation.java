@@ -59,6 +59,7 @@ final class DispatcherSimulation {
 
     private ConsumerProgress progress = ConsumerProgress.startingAfter(0);
     private List<Long> acknowledged = new ArrayList<>();
+    private List<Long> busyWorkers = List.of();
     private long head;
     private long leaders;
     long nowNanos;
@@ -90,6 +91,7 @@ final class DispatcherSimulation {
         largestShare = mostBytes;
         acknowledged = new ArrayList<>();
         dispatcher = new Dispatcher(definition, progress, mostBytes, ++leaders << 32);
+        dispatcher.awaitWorkers(busyWorkers, nowNanos);
         loader = new StateLoader(dispatcher, new ReentrantLock());
         evicted = null;
         isLoading = loader.step(new Stored(1000));
@@ -187,6 +189,8 @@ final class DispatcherSimulation {
     void feed(int most) {
         var stored = new Stored(most);
         if (log.get(dispatcher.awaitingKeys()) instanceof MessageOutline whole) dispatcher.giveKeys(whole);
+        for (long at = dispatcher.handlerAwaitingKeys(); at != 0; at = dispatcher.handlerAwaitingKeys())
+            dispatcher.giveHandlerKeys(at, log.get(at));
         isLoading = loader.step(stored);
         if (loader.isDone()) dispatcher.unclog();
         if (dispatcher.keyToRefill() instanceof String key) {
@@ -218,7 +222,12 @@ final class DispatcherSimulation {
 
     /** To a node, which may never hand them on. */
     List<Dealt> offer(int most, long largestBytes) {
-        List<Dealt> dealt = dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, true), nowNanos);
+        return offer(most, largestBytes, RunningHandlers.NO_WORKER);
+    }
+
+    List<Dealt> offer(int most, long largestBytes, long worker) {
+        List<Dealt> dealt =
+                dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, true, worker), true, nowNanos);
         for (Dealt one : dealt) {
             long position = one.positions()[0];
             assertThat(unacknowledged.contains(position))
@@ -281,6 +290,11 @@ final class DispatcherSimulation {
             @Override
             public void progress(ConsumerProgress next) {
                 changes.add(() -> progress = next);
+            }
+
+            @Override
+            public void busyWorkers(List<Long> workers) {
+                changes.add(() -> busyWorkers = workers);
             }
 
             @Override

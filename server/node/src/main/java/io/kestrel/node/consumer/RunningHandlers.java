@@ -1,0 +1,250 @@
+package io.kestrel.node.consumer;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handlers that one consumer's named workers say are running. A handler can outlast its receipt, its message and its leader, and no
+ * other message on its order keys may go out until it has ended. It ends when its receipt is used, even in vain, or its worker stops
+ * confirming it.
+ *
+ * <p>The log records only which workers are busy. A new leader deals nothing until each has said what it runs, or has been silent too long.
+ */
+final class RunningHandlers {
+    /** Stands for a caller with no name. */
+    static final long NO_WORKER = 0;
+
+    /** Workers confirm every second. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    /** So that a steady flow of messages needs no record. */
+    private static final long STAYS_BUSY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** More time between two calls is a pause of the leader's, and no worker's silence. */
+    private static final long LONGEST_STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** More are recorded as {@link #NO_WORKER}, for which a new leader waits in vain. */
+    private static final int MOST_RECORDED_WORKERS = 256;
+
+    private static final int HANDLER_BYTES = 256;
+
+    private static final class Handler {
+        final Lease lease;
+        final long worker;
+        final boolean isInherited;
+        final long beganNanos;
+        long ranNanos;
+        /** By {@link #listenedNanos}. */
+        long heardNanos;
+        /** Null until they are needed and have been read. */
+        @Nullable
+        List<String> keys;
+
+        Handler(Lease lease, long worker, boolean isInherited, long beganNanos) {
+            this.lease = lease;
+            this.worker = worker;
+            this.isInherited = isInherited;
+            this.beganNanos = beganNanos;
+        }
+    }
+
+    /** The one that has been silent longest comes first. */
+    private final SequencedMap<Lease, Handler> byLease = new LinkedHashMap<>();
+
+    private final Map<Long, List<Handler>> byPosition = new HashMap<>();
+    private final Map<String, List<Handler>> byKey = new HashMap<>();
+    private final SequencedSet<Handler> awaitingKeys = new LinkedHashSet<>();
+    /** Their keys did not fit. */
+    private final Set<Handler> holdingEveryKey = new HashSet<>();
+
+    private final Set<Handler> inherited = new HashSet<>();
+    /** The busy workers, each with when it last named a handler. The earliest comes first. */
+    private final SequencedMap<Long, Long> busy = new LinkedHashMap<>();
+
+    private final Map<Long, Integer> handlersOf = new HashMap<>();
+    private final Set<Long> awaited = new HashSet<>();
+    private final boolean isOrdered;
+    private boolean hasChanged;
+    private long keyBytes;
+    private long listenedNanos;
+    private long lastNanos;
+
+    RunningHandlers(boolean isOrdered) {
+        this.isOrdered = isOrdered;
+    }
+
+    /** Takes the workers that were busy under the last leader. */
+    void await(List<Long> workers, long nowNanos) {
+        lastNanos = nowNanos;
+        awaited.addAll(workers);
+        for (long worker : workers) busy.put(worker, listenedNanos);
+    }
+
+    /**
+     * @param leases all that the worker has
+     * @param isCurrent whether this leader made a lease, and it still holds
+     * @param mostHandlers beyond these, the worker counts as not heard
+     */
+    void confirm(long worker, List<Lease> leases, Predicate<Lease> isCurrent, long mostHandlers, long nowNanos) {
+        listen(nowNanos);
+        boolean inherits = byLease.size() + leases.size() <= mostHandlers && awaited.remove(worker);
+        for (Lease lease : leases) {
+            Handler handler = byLease.get(lease);
+            if (handler == null) {
+                if (!inherits && !isCurrent.test(lease)) continue;
+                handler = begin(new Handler(lease, worker, inherits, nowNanos));
+            }
+            handler.ranNanos = nowNanos - handler.beganNanos;
+            handler.heardNanos = listenedNanos;
+            byLease.putLast(lease, handler);
+        }
+        if (isOrdered && handlersOf.containsKey(worker)) hasChanged |= busy.putLast(worker, listenedNanos) == null;
+        if (inherited.isEmpty()) return;
+        // Its acknowledgement may have come before the list that named it.
+        Set<Lease> named = new HashSet<>(leases);
+        inherited.stream()
+                .filter(handler -> handler.worker == worker && !named.contains(handler.lease))
+                .toList()
+                .forEach(handler -> end(handler.lease));
+    }
+
+    private Handler begin(Handler handler) {
+        add(byPosition, handler.lease.position(), handler);
+        handlersOf.merge(handler.worker, 1, Integer::sum);
+        if (handler.isInherited) {
+            inherited.add(handler);
+            awaitingKeys.add(handler);
+        }
+        return handler;
+    }
+
+    void end(Lease lease) {
+        if (!(byLease.remove(lease) instanceof Handler handler)) return;
+        remove(byPosition, lease.position(), handler);
+        handlersOf.computeIfPresent(handler.worker, (_, count) -> count == 1 ? null : count - 1);
+        inherited.remove(handler);
+        awaitingKeys.remove(handler);
+        holdingEveryKey.remove(handler);
+        if (handler.keys == null) return;
+        for (String key : handler.keys) {
+            remove(byKey, key, handler);
+            keyBytes -= OrderKeys.heapBytes(key);
+        }
+    }
+
+    /** The message no longer holds its keys, so the handlers that are still at it must. */
+    void onSettled(long position) {
+        if (!isOrdered) return;
+        for (Handler handler : byPosition.getOrDefault(position, List.of())) {
+            if (handler.keys == null) awaitingKeys.add(handler);
+        }
+    }
+
+    /** The position of a message whose keys it must be {@linkplain #giveKeys given}, or zero. */
+    long awaitingKeys() {
+        return awaitingKeys.isEmpty() ? 0 : awaitingKeys.getFirst().lease.position();
+    }
+
+    /** @param message null if the consumer has none at that position */
+    void giveKeys(long position, @Nullable MessageOutline message, long mostBytes) {
+        List<String> keys = message == null ? List.of() : message.orderKeys();
+        long bytes = keys.stream().mapToLong(OrderKeys::heapBytes).sum();
+        for (Handler handler : byPosition.getOrDefault(position, List.of())) {
+            if (!awaitingKeys.remove(handler)) continue;
+            if ((message != null && message.goesAlone()) || (bytes > 0 && keyBytes + bytes > mostBytes)) {
+                handler.keys = List.of();
+                holdingEveryKey.add(handler);
+            } else {
+                handler.keys = keys;
+                keys.forEach(key -> add(byKey, key, handler));
+                keyBytes += bytes;
+            }
+        }
+    }
+
+    /** Whether it knows every key that a handler holds. */
+    boolean knowsAll() {
+        return awaited.isEmpty() && awaitingKeys.isEmpty();
+    }
+
+    int size() {
+        return byLease.size();
+    }
+
+    static long fittingIn(long bytes) {
+        return bytes / HANDLER_BYTES;
+    }
+
+    /** A message itself is tried again beside a handler whose time is up. */
+    boolean holdUp(OpenMessage message, boolean lacksItsKeys, long ackWithinNanos, long nowNanos) {
+        if (inherited.isEmpty() && byKey.isEmpty() && holdingEveryKey.isEmpty()) return false;
+        Predicate<Handler> isAtAnother = handler -> handler.lease.position() != message.position;
+        return byPosition.getOrDefault(message.position, List.of()).stream()
+                        .anyMatch(own -> own.isInherited && nowNanos - own.beganNanos < ackWithinNanos)
+                || holdingEveryKey.stream().anyMatch(isAtAnother)
+                || (lacksItsKeys ? byKey.keySet().stream() : message.outline.orderKeys().stream())
+                        .flatMap(key -> byKey.getOrDefault(key, List.of()).stream())
+                        .anyMatch(isAtAnother);
+    }
+
+    /** {@link #NO_WORKER} if no handler runs for it. */
+    long workerOf(Lease lease) {
+        return byLease.get(lease) instanceof Handler handler ? handler.worker : NO_WORKER;
+    }
+
+    /** Whether its worker has said that it ran so long. */
+    boolean hasRunFor(Lease lease, long nanos) {
+        return byLease.get(lease) instanceof Handler handler && handler.ranNanos >= nanos;
+    }
+
+    boolean runsAny(long worker, Predicate<Lease> counts) {
+        return handlersOf.containsKey(worker)
+                && byLease.values().stream()
+                        .anyMatch(handler -> handler.worker == worker && counts.test(handler.lease));
+    }
+
+    void onTime(long nowNanos) {
+        listen(nowNanos);
+        if (listenedNanos >= SILENCE_NANOS) awaited.clear();
+        while (!byLease.isEmpty() && listenedNanos - byLease.firstEntry().getValue().heardNanos >= SILENCE_NANOS)
+            end(byLease.firstEntry().getKey());
+        for (var each = busy.entrySet().iterator(); each.hasNext(); ) {
+            var worker = each.next();
+            if (listenedNanos - worker.getValue() < STAYS_BUSY_NANOS) break;
+            if (handlersOf.containsKey(worker.getKey()) || awaited.contains(worker.getKey())) continue;
+            each.remove();
+            hasChanged = true;
+        }
+    }
+
+    private void listen(long nowNanos) {
+        listenedNanos += Math.clamp(nowNanos - lastNanos, 0, LONGEST_STEP_NANOS);
+        lastNanos = nowNanos;
+    }
+
+    boolean hasChanges() {
+        return hasChanged;
+    }
+
+    void takeChanges(StateChanges sink) {
+        if (hasChanged)
+            sink.busyWorkers(busy.size() > MOST_RECORDED_WORKERS ? List.of(NO_WORKER) : List.copyOf(busy.keySet()));
+        hasChanged = false;
+    }
+
+    private static <K> void add(Map<K, List<Handler>> index, K key, Handler handler) {
+        index.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(handler);
+    }
+
+    private static <K> void remove(Map<K, List<Handler>> index, K key, Handler handler) {
+        index.computeIfPresent(key, (_, all) -> all.remove(handler) && all.isEmpty() ? null : all);
+    }
+}

@@ -1,0 +1,143 @@
+package io.kestrel.node.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.Query;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The dispatcher with named workers, a second at a time. */
+class RunningHandlersTest {
+    private static final ConsumerDefinition BY_FAN =
+            ConsumerDefinition.of("mail", Query.ALL).orderBy("fan:");
+
+    private record Job(Lease lease, int endsAt) {}
+
+    private record Worker(DispatcherSimulation world, long name, List<Job> jobs) {
+        Worker(DispatcherSimulation world, long name) {
+            this(world, name, new ArrayList<>());
+        }
+
+        void receive(int concurrency, int endsAt) {
+            for (Lease lease : Dealt.leases(world.offer(concurrency - jobs.size(), Long.MAX_VALUE, name))) {
+                world.handOver(lease, false);
+                jobs.add(new Job(lease, endsAt));
+            }
+            world.dispatcher.confirm(name, jobs.stream().map(Job::lease).toList(), world.nowNanos);
+            world.commitAll();
+        }
+
+        List<Lease> ending(int second) {
+            List<Job> ending = jobs.stream().filter(job -> job.endsAt == second).toList();
+            jobs.removeAll(ending);
+            return ending.stream().map(Job::lease).toList();
+        }
+    }
+
+    @Test
+    void noTwoMessagesOfAKeyRunAtOnceWhateverTheHandlersTakeAndWhoeverLeads() {
+        for (long seed = 0; seed < 200; seed++) {
+            try {
+                simulate(new SplittableRandom(seed));
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("seed " + seed + ": " + failure, failure);
+            }
+        }
+    }
+
+    private static void simulate(SplittableRandom random) {
+        var world = new DispatcherSimulation(
+                BY_FAN.strict(random.nextBoolean()).maxAttempts(random.nextInt(1, 4)), 1 << 17);
+        world.slackBytes = 2 * MemoryShare.SLACK_BYTES;
+        int fans = 1 << random.nextInt(5);
+        List<Worker> workers = List.of(new Worker(world, 1), new Worker(world, 2), new Worker(world, 3));
+        for (int second = 0; second < 400 || (second < 4000 && !world.unacknowledged.isEmpty()); second++) {
+            boolean isRough = second < 400;
+            if (isRough && random.nextInt(3) == 0) DispatcherTest.appendAtRandom(world, fans, random);
+            if (isRough && random.nextInt(30) == 0) world.changeToALeaderWith(1L << random.nextInt(12, 19));
+            if (!isRough || random.nextInt(10) == 0) world.unparkOne(true);
+            for (Worker worker : workers) {
+                world.feed(100);
+                for (Lease lease : worker.ending(second)) {
+                    if (isRough && random.nextInt(5) == 0) world.fail(lease, Duration.ZERO);
+                    else world.acknowledge(lease);
+                }
+                worker.receive(4, second + (isRough && random.nextInt(4) == 0 ? random.nextInt(1, 100) : 1));
+                requireNoOverlap(world, workers);
+            }
+            world.pass(1);
+        }
+        assertThat(world.unacknowledged).isEmpty();
+    }
+
+    private static void requireNoOverlap(DispatcherSimulation world, List<Worker> workers) {
+        List<MessageOutline> running = workers.stream()
+                .flatMap(worker -> worker.jobs.stream())
+                .map(job -> job.lease.position())
+                .distinct()
+                .map(position -> Objects.requireNonNull(world.log.get(position)))
+                .toList();
+        for (MessageOutline one : running) {
+            for (MessageOutline other : running) {
+                if (one.first() != other.first()
+                        && (one.goesAlone()
+                                ? !other.orderKeys().isEmpty()
+                                : !Collections.disjoint(one.orderKeys(), other.orderKeys())))
+                    throw new AssertionError(one.first() + " runs beside " + other.first());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void messagesThatCrashTheirWorkerSlowlyAreParkedAndNoOthers(int maxAttempts) {
+        for (long seed = 0; seed < 20; seed++) {
+            var random = new SplittableRandom(seed);
+            var world = new DispatcherSimulation(BY_FAN.maxAttempts(maxAttempts), 1 << 20);
+            List<Long> poison = new ArrayList<>();
+            var worker = new Worker(world, 1);
+            for (int second = 0; second < 5000; second++) {
+                if (second < 200 && second % 5 == 0) {
+                    long position = world.append(1, false);
+                    if (second % 40 == 10) poison.add(position);
+                }
+                world.feed(100);
+                List<Lease> ending = worker.ending(second);
+                if (ending.stream().anyMatch(lease -> poison.contains(lease.position())))
+                    worker = new Worker(world, worker.name + 1);
+                else ending.forEach(world::acknowledge);
+                worker.receive(16, second + random.nextInt(1, 25));
+                world.pass(1);
+            }
+
+            assertThat(world.parked).as("seed %d", seed).containsOnlyKeys(poison);
+            assertThat(world.unacknowledged).containsExactlyElementsOf(poison);
+        }
+    }
+
+    @Test
+    void aWorkerThatDiesWithItsLeaderIsAwaitedFifteenSecondsAndOnlyOnce() {
+        var world = new DispatcherSimulation(BY_FAN, 1 << 20);
+        world.append(1, false, "fan:ada");
+        world.feed(10);
+        new Worker(world, 1).receive(1, 0);
+
+        world.changeLeader();
+        for (int second = 0; second < 15; second++) {
+            assertThat(world.deal(1)).isEmpty();
+            world.pass(1);
+        }
+        assertThat(world.deal(1)).hasSize(1);
+        world.commitAll();
+        world.changeLeader();
+        assertThat(world.deal(1)).hasSize(1);
+    }
+}
