@@ -13,4 +13,8 @@ counts as data too. Telling the application's classes by their jar or package wa
 
 **Cost.** The list of an unlisted library is refused if it has a field that does not look like storage. The message says to copy it.
 
-**What remains.** In a class that has its own storage, a private `int`, `boolean` or container with no accessor is taken for that storage. Reflection cannot tell an offset from a discount.
+**What remained.** In a class that has its own storage, a private `int`, `boolean` or container with no accessor is taken for that storage. Reflection cannot tell an offset from a discount.
+
+**So it no longer guesses.** Outside the listed libraries, a field passes only if it is null, holds exactly the elements, or is their `size`. A list of your own with an offset is refused until
+that is `transient`. The rule had also refused LRU maps, which `d09e3105` stored: the one number of a class with `removeEldestEntry` passes, if it is named as a capacity.
+`aHiddenCounterBesideAListsOwnStorageIsRefused` and `anLruMapIsStoredByItsEntries` failed before. TypeScript refuses every subclass, and Python takes only bytes or text.

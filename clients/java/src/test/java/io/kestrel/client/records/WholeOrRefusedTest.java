@@ -3,8 +3,6 @@ package io.kestrel.client.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBiMap;
@@ -33,6 +31,7 @@ import java.util.Currency;
 import java.util.EnumSet;
 import java.util.GregorianCalendar;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -94,21 +93,19 @@ class WholeOrRefusedTest {
     /** As the lists of a library are: its fields hold its elements, and nothing else. */
     public static class Row extends AbstractList<String> {
         private final String[] seats;
-        private final int from;
 
-        Row(int from, String... seats) {
-            this.from = from;
+        Row(String... seats) {
             this.seats = seats;
         }
 
         @Override
         public String get(int index) {
-            return seats[from + index];
+            return seats[index];
         }
 
         @Override
         public int size() {
-            return seats.length - from;
+            return seats.length;
         }
     }
 
@@ -116,7 +113,7 @@ class WholeOrRefusedTest {
         private final String name;
 
         NamedRow(String name) {
-            super(0, "A1");
+            super("A1");
             this.name = name;
         }
 
@@ -252,7 +249,7 @@ class WholeOrRefusedTest {
         defaults.setProperty("currency", "EUR");
         isRefused(new Noted(new Properties(defaults)), "defaults");
 
-        comesBack(new Listed(new Row(1, "A1", "A2")));
+        comesBack(new Listed(new Row("A1", "A2")));
         assertThat(json(new Noted(defaults))).isEqualTo("{\"value\":{\"currency\":\"EUR\"}}");
     }
 
@@ -261,7 +258,7 @@ class WholeOrRefusedTest {
         record Found(List<String> seats, Map<String, Object> first, List<Map<String, Object>> all) {}
         record Declared(Columns columns) {}
         var columns = new Columns();
-        var discounted = new Row(0, "A1") {
+        var discounted = new Row("A1") {
             private final int percent = 10;
 
             @SuppressWarnings({"unused", "EffectivelyPrivate"})
@@ -282,7 +279,7 @@ class WholeOrRefusedTest {
 
     @Test
     void aHiddenCounterBesideAListsOwnStorageIsRefused() {
-        var discounted = new Row(0, "A1") {
+        var discounted = new Row("A1") {
             private final int percent = 10;
 
             @Override
@@ -291,9 +288,60 @@ class WholeOrRefusedTest {
             }
         };
 
-        assumeTrue(
-                catchThrowable(() -> json(new Noted(discounted))) instanceof IllegalArgumentException,
-                "expected failure: a private int with no accessor is taken for a list's storage, and dropped");
+        var gift = new Row("A1") {
+            private final boolean wrapped = true;
+
+            @Override
+            public String toString() {
+                return "wrapped: " + wrapped;
+            }
+        };
+        var withCodes = new Row("A1") {
+            private final List<String> codes = List.of("SPRING");
+
+            @Override
+            public String toString() {
+                return "codes: " + codes;
+            }
+        };
+
+        isRefused(new Noted(discounted), ".percent");
+        isRefused(new Noted(gift), ".wrapped");
+        isRefused(new Noted(withCodes), ".codes");
+    }
+
+    @SuppressWarnings("serial")
+    public static class Recent extends LinkedHashMap<String, Integer> {
+        private final int maxEntries;
+
+        Recent(int maxEntries) {
+            super(16, 0.75f, true);
+            this.maxEntries = maxEntries;
+        }
+
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<String, Integer> eldest) {
+            return size() > maxEntries;
+        }
+    }
+
+    @SuppressWarnings("serial")
+    public static final class RecentOffers extends Recent {
+        int maxDiscount = 10;
+
+        RecentOffers() {
+            super(2);
+        }
+    }
+
+    @Test
+    void anLruMapIsStoredByItsEntries() {
+        record Viewed(Map<String, Integer> shows) {}
+        var recent = new Recent(2);
+        recent.putAll(Map.of("gig", 1, "opera", 2));
+
+        comesBack(new Viewed(recent));
+        isRefused(new Viewed(new RecentOffers()), ".maxDiscount");
     }
 
     @Test
