@@ -12,3 +12,5 @@ Judging the condition's position would not do, since it lies *before* the hold. 
 **Tests.** `ForkTest.anAppendThatIsTiedToAHistoryDoesNotFollowItsClientIntoTheNext`, and the last of `test_histories.py`. Only the script has `BoxOffice` in this race.
 
 **Cost.** Three small objects for each payment. Not timed.
+
+**Decisions.** `onlyIn(…).decide` ignored the history. Each history now has a `Decider` of its own, all of whose calls are tied. `ForkTest.norDoesADecision` failed before.

@@ -56,6 +56,13 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Nullable
     CallOrder order;
 
+    /** The call of the {@link Convoy} in which it travels now. */
+    @Nullable
+    AppendCall carrier;
+
+    /** If so, its members are counted, and it is not. */
+    boolean isAConvoy;
+
     private final Group request;
     private final boolean abandons;
     private final @Nullable AppendResult[] settled;
@@ -104,6 +111,12 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Override
     protected void answerInDoubt(Unknown why) {
         receiver.onAnswer(request.answerAll(why));
+    }
+
+    /** Null for a group. */
+    @Nullable
+    Append loneAppend() {
+        return isLone(request) ? request.members().get(0) : null;
     }
 
     private static boolean isLone(Group request) {
@@ -218,7 +231,10 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     void answerAnyway() {
-        receiver.onAnswer(answers());
+        List<AppendResult> known = answers();
+        // No copy may be sent once its caller has an answer.
+        if (carrier != null) carrier.giveUp(null);
+        receiver.onAnswer(known);
     }
 
     private List<AppendResult> answers() {
@@ -228,6 +244,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     private AppendResult answerFor(int member) {
         AppendResult result = settled[member];
         if (result != null) return result;
-        return mayHaveApplied > 0 ? new Unknown(setback.reason()) : setback;
+        Refused why = carrier == null ? setback : carrier.setback;
+        return mayHaveApplied > 0 || (carrier != null && carrier.mayHaveApplied > 0) ? new Unknown(why.reason()) : why;
     }
 }

@@ -65,8 +65,8 @@ public final class AsyncClient {
 
     /** This future fails only if the decision's own code throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
-        PendingDecision<R> call =
-                new PendingDecision<>(route.decider, decision, Traces.capture(), Route.deadline(timeout));
+        PendingDecision<R> call = new PendingDecision<>(
+                route.decider(options.onlyIn()), decision, Traces.capture(), Route.deadline(timeout));
         if (!route.refusesNewCalls()) return route.loop.submit(call, call.outcome);
         call.giveUp(OVERLOADED);
         return call.outcome;
@@ -144,7 +144,7 @@ public final class AsyncClient {
     }
 
     /**
-     * The same client, for appends that rest on a position which it has not seen itself. They commit only in that position's history,
+     * The same client, for appends and decisions that rest on a position which it has not seen itself. They commit only in that position's history,
      * and are Invalid if the client is in another, or moves on while they wait.
      */
     public AsyncClient onlyIn(UUID history) {

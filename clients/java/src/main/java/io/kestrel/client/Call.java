@@ -126,7 +126,8 @@ abstract class Call<T> extends Task {
     @Override
     public final void start() {
         startedNanos = System.nanoTime();
-        route.counters.count(kind == Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
+        if (!(this instanceof AppendCall append && append.isAConvoy))
+            route.counters.count(kind == Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
         route.dispatch(this);
     }
 

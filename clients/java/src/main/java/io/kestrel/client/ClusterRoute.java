@@ -1,23 +1,18 @@
 package io.kestrel.client;
 
+import com.google.common.collect.MapMaker;
 import io.kestrel.client.decision.Decider;
-import io.kestrel.client.decision.Store;
 import io.kestrel.client.flow.ConcurrencyLimit;
-import io.kestrel.client.flow.Receiver;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AddressList;
-import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
-import io.kestrel.model.Group;
-import io.kestrel.model.KeyLookup;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.model.Read;
-import io.kestrel.model.ReadResult;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Sends each call to the best node and tries again until its deadline. An attempt that looks stuck is not withdrawn but
  * joined by another elsewhere, so a wrong suspicion costs one more request and no time.
  */
-final class ClusterRoute extends Route implements Store {
+final class ClusterRoute extends Route {
     private static final int READ_PATIENCE_TICKS = Loop.ticksIn(150);
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
@@ -51,7 +46,8 @@ final class ClusterRoute extends Route implements Store {
     private long seenLately;
     private long seenLongAgo;
 
-    final Decider decider;
+    private final Decider decider;
+    private final Map<UUID, Decider> tiedDeciders = new MapMaker().weakValues().makeMap();
 
     ClusterRoute(
             Loop loop,
@@ -66,7 +62,7 @@ final class ClusterRoute extends Route implements Store {
         this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
         this.members = new Members(this, seeds.addresses(), zone);
         this.discovery = new Discovery(this, members, seeds, history);
-        this.decider = new Decider(this, loop::later, loop::inATurnOfItsOwn);
+        this.decider = newDecider(null);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
@@ -90,19 +86,13 @@ final class ClusterRoute extends Route implements Store {
         }
     }
 
-    @Override
-    public void append(Group group, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
-        startAtOnce(new AppendCall(this, group, abandons, deadlineNanos, receiver).withOwnPositions());
+    /** Decisions that are tied to a history share no read and no group with others. */
+    Decider decider(@Nullable UUID onlyIn) {
+        return onlyIn == null ? decider : tiedDeciders.computeIfAbsent(onlyIn, this::newDecider);
     }
 
-    @Override
-    public void read(Read read, long deadlineNanos, Receiver<ReadResult> receiver) {
-        startAtOnce(new ReadCall.OfEvents(this, read, true, true, deadlineNanos, receiver).withOwnPositions());
-    }
-
-    @Override
-    public void lookUp(String key, long deadlineNanos, Receiver<KeyLookup> receiver) {
-        startAtOnce(new ReadCall.OfAKey(this, key, Consistency.FRESH, deadlineNanos, receiver));
+    private Decider newDecider(@Nullable UUID onlyIn) {
+        return new Decider(new DecisionCalls(this, onlyIn), loop::later, loop::inATurnOfItsOwn);
     }
 
     @Override
@@ -173,12 +163,10 @@ final class ClusterRoute extends Route implements Store {
     @Override
     void succeeded(Call<?> call, long reach) {
         see(reach, call.answerTerm);
+        if (call instanceof AppendCall append && append.isAConvoy) return;
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
         else if (!call.internal) limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
-        if (call.kind == Call.Kind.APPEND) {
-            appendAnsweredTick = loop.ticks();
-            tagOrder.onAppendAnswered();
-        }
+        if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
         retries(call.kind).succeeded();
     }
 

@@ -43,7 +43,7 @@ public final class KestrelClient implements AutoCloseable {
         this.route = route;
         this.ownRuntime = ownRuntime;
         this.timeout = timeout;
-        this.async = new AsyncClient(route, timeout, AppendCall.Options.of(TagOrder.Mode.BLOCKING));
+        this.async = new AsyncClient(route, timeout, AppendCall.Options.of(TagOrder.Mode.IN_ORDER));
     }
 
     /**
@@ -180,7 +180,7 @@ public final class KestrelClient implements AutoCloseable {
     }
 
     public AsyncClient async() {
-        return new AsyncClient(route, timeout, AppendCall.Options.of(TagOrder.Mode.IN_ORDER));
+        return async;
     }
 
     /** The same client, and the same connections, with another timeout for each call. */

@@ -125,7 +125,8 @@ final class Loop implements Executor {
 
     /** Gives a new call or decision to its client, from any thread, and returns {@code answer}. */
     <T> CompletableFuture<T> submit(Task task, CompletableFuture<T> answer) {
-        if (eventLoop.inEventLoop()) {
+        // A call from the loop must not pass those that other threads have made before it.
+        if (eventLoop.inEventLoop() && inbox.isEmpty()) {
             task.owner.admit(task);
             return answer;
         }

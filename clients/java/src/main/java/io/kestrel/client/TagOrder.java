@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +18,14 @@ import org.jspecify.annotations.Nullable;
  * Has a client's appends that share a tag judged in the order of their calls. Each names the unanswered one before it on each of its
  * tags, and the leader keeps to that. So any number can be under way at once. Only the loop uses it.
  *
- * <p>An append is sent only while its predecessors are under way, and not while one of them waits to be sent again.
+ * <p>An append is sent only while its predecessors are under way, and not while one of them waits to be sent again. Until the
+ * cluster says that its leader keeps the order, it waits for their answers, or goes with them in a {@link Convoy}.
  */
 final class TagOrder {
     private static final long LEAST_LEFT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     enum Mode {
         IN_ORDER,
-        /** Its caller waits for the answer, so it needs a place only behind others. */
-        BLOCKING,
         ANY_ORDER
     }
 
@@ -41,6 +41,9 @@ final class TagOrder {
 
         private boolean held;
 
+        /** A convoy that it led was Invalid, so it travels in no other. */
+        boolean alone;
+
         private Place(AppendCall call) {
             this.call = call;
         }
@@ -48,8 +51,7 @@ final class TagOrder {
         /** Returns whether it now waits for a predecessor to be sent again, and so needs no turn of its own among the retries. */
         boolean onAttemptFailed() {
             underWay = false;
-            held = !cannotBeKept()
-                    && links.stream().anyMatch(link -> link.before != null && !link.before.place.underWay);
+            held = links.stream().anyMatch(link -> link.before != null && !link.before.place.underWay);
             return held;
         }
 
@@ -70,6 +72,10 @@ final class TagOrder {
                 else lastOfTag.remove(link.tag);
             }
             wakeSuccessors(!judged);
+        }
+
+        private boolean followsOnly(Set<Place> ahead) {
+            return links.stream().allMatch(link -> link.before == null || ahead.contains(link.before.place));
         }
 
         private void wakeSuccessors(boolean alsoUnderWay) {
@@ -102,11 +108,8 @@ final class TagOrder {
     private final Queue<Place> woken = new ArrayDeque<>();
     private long nextNumber = new SecureRandom().nextLong();
 
-    /** Until this is known, an append waits here for the answers to its predecessors. */
+    /** It does once the cluster writes entry format 5. */
     private boolean leaderKeepsIt;
-
-    /** A cluster that answers an append and has not said so writes an earlier entry format. There appends go in any order. */
-    private boolean hasAnswered;
 
     TagOrder(Route route) {
         this.route = route;
@@ -114,22 +117,13 @@ final class TagOrder {
 
     void setLeaderKeepsIt(boolean keeps) {
         leaderKeepsIt = keeps;
-        hasAnswered = false;
-    }
-
-    void onAppendAnswered() {
-        hasAnswered = true;
-    }
-
-    private boolean cannotBeKept() {
-        return hasAnswered && !leaderKeepsIt;
     }
 
     void enter(AppendCall call) {
-        if (call.mode == Mode.ANY_ORDER || (call.mode == Mode.BLOCKING && lastOfTag.isEmpty())) return;
+        if (call.mode == Mode.ANY_ORDER) return;
         List<String> tags = new ArrayList<>();
         call.addTagsTo(tags);
-        if (tags.isEmpty() || (call.mode == Mode.BLOCKING && tags.stream().noneMatch(lastOfTag::containsKey))) return;
+        if (tags.isEmpty()) return;
         Place place = new Place(call);
         for (String tag : new LinkedHashSet<>(tags)) {
             Link link = new Link(place, tag);
@@ -140,17 +134,12 @@ final class TagOrder {
         call.place = place;
     }
 
-    /** If so, it is dispatched again when that may have changed. If not, it must be sent now. */
+    /** If so, it has left in a convoy, or is dispatched again when its turn may have come. If not, it must be sent now. */
     boolean holds(AppendCall call) {
         Place place = call.place;
         if (place == null) return false;
         Set<Long> predecessors = new LinkedHashSet<>();
         place.held = false;
-        if (cannotBeKept()) {
-            call.order = null;
-            place.wakeSuccessors(false);
-            return false;
-        }
         for (Link link : place.links) {
             if (link.before == null) continue;
             predecessors.add(link.before.place.number);
@@ -159,11 +148,30 @@ final class TagOrder {
             if (place.held) return true;
         }
         call.order = leaderKeepsIt ? CallOrder.of(place.number, List.copyOf(predecessors)) : null;
-        if (leaderKeepsIt) {
-            place.underWay = true;
-            place.wakeSuccessors(false);
-        }
+        if (!leaderKeepsIt) return leadsAConvoy(place);
+        place.underWay = true;
+        place.wakeSuccessors(false);
         return false;
+    }
+
+    /** Takes along those that wait for it, and for each other, and for nobody else. */
+    private boolean leadsAConvoy(Place first) {
+        Convoy convoy = new Convoy(route);
+        if (first.alone || !convoy.add(first.call)) return false;
+        Set<Place> taken = new HashSet<>(List.of(first));
+        Queue<Place> toFollow = new ArrayDeque<>(taken);
+        while (!toFollow.isEmpty()) {
+            for (Link link : toFollow.remove().links) {
+                Place next = link.after == null ? null : link.after.place;
+                if (next == null || !next.held || next.alone || !next.followsOnly(taken) || !convoy.add(next.call))
+                    continue;
+                next.held = false;
+                taken.add(next);
+                toFollow.add(next);
+            }
+        }
+        if (taken.size() > 1) convoy.start();
+        return taken.size() > 1;
     }
 
     private void wake(Place place) {

@@ -42,7 +42,7 @@ class AppendTest {
     }
 
     @Test
-    void whereTheLeaderKeepsNoOrderAnAppendWaitsForNoOther() {
+    void whereTheLeaderKeepsNoOrderAnAppendWaitsForTheOneBeforeItOnItsTag() {
         KestrelClient client = cluster.connectAndSettle();
         var refused = List.<AppendResult>of(new AppendResult.Refused("busy", Duration.ZERO));
         cluster.onAppend = group -> group.members().get(0).key().equals("hold") ? refused : cluster.log.append(group);
@@ -50,11 +50,14 @@ class AppendTest {
         var hold = client.async().append(Append.of(Event.of("Held", "seat:A1")).withKey("hold"));
         var release = client.async().append(Append.of(Event.of("Released", "seat:A1")));
         client.append(Append.of(Event.of("Held", "seat:A2")));
-        release.join();
+        client.async()
+                .inAnyOrder()
+                .append(Append.of(Event.of("Seen", "seat:A1")))
+                .join();
         cluster.onAppend = cluster.log::append;
 
         assertThat(((AppendResult.Committed) hold.join()).last()).isEqualTo(Position.of(3));
-        assertThat(release.join()).isInstanceOf(AppendResult.Committed.class);
+        assertThat(((AppendResult.Committed) release.join()).last()).isEqualTo(Position.of(4));
     }
 
     @Test

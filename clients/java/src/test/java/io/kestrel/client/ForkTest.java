@@ -4,6 +4,10 @@ import static io.kestrel.client.FakeCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Fact;
+import io.kestrel.client.decision.Outcome;
+import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -230,6 +234,24 @@ class ForkTest {
 
         isStopped(tied.join());
         assertThat(client.async().onlyIn(cluster.history).append(sale()).join()).isInstanceOf(Committed.class);
+    }
+
+    @Test
+    void norDoesADecision() {
+        KestrelClient client = cluster.connectAndSettle();
+        client.count(Query.ALL);
+        Decision<String> pay = Decision.given(Fact.count(Query.ALL)).then(facts -> Verdict.append(Event.of("Paid")));
+        Decision<String> refuse = Decision.given(Fact.count(Query.ALL)).then(facts -> Verdict.no("no"));
+        cluster.nodes.forEach(node -> node.ready = false);
+        AsyncClient tied = client.async().onlyIn(old);
+        var outcomes = List.of(tied.decide(pay), tied.decide(refuse));
+        var free = client.async().decide(pay);
+        cluster.fork(cluster.log.head(), Followers.EVERYONE);
+        cluster.nodes.forEach(node -> node.ready = true);
+
+        for (var outcome : outcomes) isStopped(((Outcome.Failed<String>) outcome.join()).answer());
+        assertThat(free.join()).isInstanceOf(Outcome.Accepted.class);
+        assertThat(client.async().onlyIn(cluster.history).decide(pay).join()).isInstanceOf(Outcome.Accepted.class);
     }
 
     @Test

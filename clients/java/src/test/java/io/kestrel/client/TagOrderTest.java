@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,66 @@ class TagOrderTest {
 
         assertThat(places).map(TagOrder.Place::isTooLateToLead).containsExactly(true, false, false);
         assertThat(places).map(TagOrder.Place::onAttemptFailed).containsExactly(false, true, true);
+    }
+
+    @Test
+    void aCallFromTheLoopPassesNoneThatAnotherThreadHasMade() {
+        AsyncClient async = cluster.connectAndSettle().async();
+        var onTheLoop = new CompletableFuture<Void>();
+        var called = new CompletableFuture<Void>();
+        var release = CompletableFuture.supplyAsync(
+                () -> {
+                    onTheLoop.complete(null);
+                    called.join();
+                    return async.append(Append.of(Event.of("Released", "seat:A1")));
+                },
+                async.executor());
+        onTheLoop.join();
+        var hold = async.append(Append.of(Event.of("Held", "seat:A1")));
+        called.complete(null);
+
+        assertThat(positionOf(hold.join())).isLessThan(positionOf(release.join().join()));
+    }
+
+    @Test
+    void aBlockingAppendIsNotPassedEvenAfterTheClientHasTurnedOneAway() {
+        KestrelClient client = cluster.connectAndSettle();
+        client.async()
+                .onlyIn(UUID.randomUUID())
+                .append(Append.of(Event.of("Paid")))
+                .join();
+        var tried = new CompletableFuture<Void>();
+        cluster.onAppend = group -> {
+            if (!group.members().get(0).key().equals("hold")) return cluster.log.append(group);
+            tried.complete(null);
+            return group.answerAll(new AppendResult.Refused("busy", Duration.ZERO));
+        };
+        var hold = CompletableFuture.supplyAsync(
+                () -> client.append(Append.of(Event.of("Held", "seat:A1")).withKey("hold")));
+        tried.join();
+        var release = client.async().append(Append.of(Event.of("Released", "seat:A1")));
+        client.append(Append.of(Event.of("Held", "seat:A2")));
+        cluster.onAppend = cluster.log::append;
+
+        assertThat(positionOf(hold.join())).isLessThan(positionOf(release.join()));
+    }
+
+    @Test
+    void whereTheLeaderKeepsNoOrderABurstTravelsInGroups() {
+        AsyncClient async = cluster.connectAndSettle().async();
+        var answers = CompletableFuture.supplyAsync(
+                () -> Stream.generate(() -> async.append(Append.of(Event.of("Sold", "show:7"))))
+                        .limit(1_000)
+                        .toList(),
+                async.executor());
+
+        assertThat(answers.join()).map(answer -> positionOf(answer.join())).isSorted();
+        assertThat(cluster.received(request -> request.hasAppend() || request.hasGroup()))
+                .hasSizeLessThan(200);
+    }
+
+    private static long positionOf(AppendResult answer) {
+        return ((AppendResult.Committed) answer).last().value();
     }
 
     /** A null answer is never sent. A resend of the second commits. */

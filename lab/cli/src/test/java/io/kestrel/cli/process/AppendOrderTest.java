@@ -8,18 +8,52 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Java client's asynchronous appends that share a tag commit in the order of their calls. */
 class AppendOrderTest extends RealProcessTest {
     @Test
-    void besideLargeAndFailingAppendsAndThroughTheLeadersDeath() {
-        start(3);
+    void onAnEarlierFormatEachGetsTheAnswerThatItWouldGetAlone() {
+        start(options(1).customise(spec -> spec.plusArguments("--max-entry-format", "4")));
+        AsyncClient client = client().async();
+        committed(client.append(Append.of(Event.of("Opened")).withKey("used")).join());
+        List<CompletableFuture<AppendResult>> answers = new ArrayList<>();
+        List<String> expected = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            Query seat = Query.tagged("seat:" + i);
+            Event sold = Event.of("Sold", "show:7", "seat:" + i);
+            Append sale = Append.of(sold).onlyIf(Clause.noneEver(seat));
+            for (Append append : List.of(
+                    sale,
+                    Append.of(sold).onlyIf(Clause.noneEver(seat)),
+                    Append.of(sold).within(Limit.atMost(2, seat)),
+                    Append.of(sold).within(Limit.atMost(2, seat)),
+                    sale,
+                    Append.of(sold).withKey("used"),
+                    Append.of(sold).onlyIf(Clause.noneAfter(seat, Position.of(1L << 40)))))
+                answers.add(client.append(append));
+            expected.addAll(
+                    List.of("Committed", "Conflict", "Committed", "Declined", "Committed", "Invalid", "Invalid"));
+        }
+
+        assertThat(answers)
+                .map(answer -> answer.join().getClass().getSimpleName())
+                .isEqualTo(expected);
+        assertThat(client.count(Query.tagged("show:7")).join()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4", "5"})
+    void besideLargeAndFailingAppendsAndThroughTheLeadersDeath(String entryFormat) {
+        start(options(3).customise(spec -> spec.plusArguments("--max-entry-format", entryFormat)));
         List<String> addresses =
                 cluster.voters().stream().map(node -> node.spec().grpc()).toList();
         AsyncClient client = closedAfterwards(KestrelClient.builder(addresses)
