@@ -1,4 +1,4 @@
-# A position with no history passes for one of the present (open)
+# A position with no history passes for one of the present (open after a false vouch)
 
 **Found by** an independent check of the admitted limits (`known-false-vouch-lets-a-bare-after-over-http-sell-twice`).
 
@@ -25,3 +25,26 @@ sends the header. The other examples over HTTP begin at 0, which is the same in 
 `kestrel read --after` and a consumer's first position still have none.
 
 **Tests.** `BarePositionTest`, in which `aLostPositionIsRefusedWithoutIt` is expected to fail.
+
+## Restores and accepted losses
+
+The argument above needs a run in which nothing was lost, and callers were promised that they carry on. After a restore or an accepted loss the nodes know better, and clients are stopped anyway.
+
+**Fix.** There an `after` beyond the fork point that names no history counts as having seen only the fork point (`LostPositions`). If nothing matches between the two, both readings agree and
+the append goes on, so a free seat is still sold. Otherwise it is Invalid. One guard in the gateway covers HTTP, gRPC, /dcb and UmaDB's protocol. `kestrel append` and Axon's plain marker
+ask the same class, since their client pins the present history. `--forget-history` is the operator's word that nobody holds a lost position, as a vouch is that none was lost.
+
+| Option, by argument | Verdict |
+|---|---|
+| Lower the `after`, and answer Conflict | A false conflict, on which a sound caller loops for ever. It also hides an `after` beyond the head. |
+| Pass it if the event at `after` itself matches | Another buyer's hold of that seat is likely to get the lost hold's position. |
+| Pass it if this connection was handed that position | A pool or a proxy shares one connection among callers, so a lost one passes. A sound caller that reads on another node never does. |
+| The same rule after every vouch | Each power cut with a dead machine would stop every payment of such callers, until an operator repeats the word that was just given. |
+
+**Test.** `BarePositionTest.afterARestoreItPassesOverNoSale…`, which fails with the guard taken out.
+
+**Cost.** After a restore, a promotion or an accepted loss, sound callers that name no history are refused wherever their query has a match since, until they pin or the option is given.
+That includes clusters restored under an earlier release. Each of their conditional appends takes a fresh read. Not timed.
+
+**What remains.** A false vouch, by the proof. Reads with no history, where the rule would refuse every second page. And a stored number that is given to a new Java, Python or TypeScript client
+with no `history`: that client pins the present one.

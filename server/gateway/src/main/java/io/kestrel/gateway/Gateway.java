@@ -47,7 +47,7 @@ public final class Gateway implements AutoCloseable {
         var grpcLoops = new Transport("kestrel-gateway", options.eventLoops());
         var httpLoops = grpcLoops.sibling("kestrel-http", options.httpLoops());
         var transports = List.of(grpcLoops, httpLoops);
-        var admission = new AdmissionControl(store);
+        var admission = new AdmissionControl(store, options.forgottenHistory());
         var accessControl = new AccessControl(
                 new PreAuthLimiter(Transport.mostConnections(), store.memory().totalBytes() / 3),
                 options.tls(),

@@ -4,6 +4,7 @@ import io.kestrel.gateway.access.ServerTls;
 import io.kestrel.gateway.access.Tokens;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventLoops threads that serve gRPC connections; HTTP has {@linkplain #httpLoops more}
  * @param tls null to serve in the clear
  * @param hostNames what an HTTP request with no token may call this node, besides localhost and IP addresses
+ * @param forgottenHistory an ancestor of which no caller holds a lost position any more
  */
 public record GatewayOptions(
         InetSocketAddress grpc,
@@ -20,7 +22,8 @@ public record GatewayOptions(
 
         @Nullable ServerTls tls,
         Tokens tokens,
-        List<String> hostNames) {
+        List<String> hostNames,
+        @Nullable UUID forgottenHistory) {
     private static final int MOST_HTTP_LOOPS = 32;
 
     public GatewayOptions {
@@ -30,7 +33,7 @@ public record GatewayOptions(
     /** For a node that has this machine's cores to itself. */
     public static GatewayOptions of(InetSocketAddress grpc, InetSocketAddress http) {
         int eventLoops = eventLoopsFor(Runtime.getRuntime().availableProcessors());
-        return new GatewayOptions(grpc, http, eventLoops, null, Tokens.notAskedFor(), List.of());
+        return new GatewayOptions(grpc, http, eventLoops, null, Tokens.notAskedFor(), List.of(), null);
     }
 
     /** The loops do about half of a leader's work. See journal/event-loops.md. */
@@ -54,18 +57,22 @@ public record GatewayOptions(
     }
 
     public GatewayOptions withEventLoops(int count) {
-        return new GatewayOptions(grpc, http, count, tls, tokens, hostNames);
+        return new GatewayOptions(grpc, http, count, tls, tokens, hostNames, forgottenHistory);
     }
 
     public GatewayOptions withTls(ServerTls newTls) {
-        return new GatewayOptions(grpc, http, eventLoops, newTls, tokens, hostNames);
+        return new GatewayOptions(grpc, http, eventLoops, newTls, tokens, hostNames, forgottenHistory);
     }
 
     public GatewayOptions withTokens(Tokens accepted) {
-        return new GatewayOptions(grpc, http, eventLoops, tls, accepted, hostNames);
+        return new GatewayOptions(grpc, http, eventLoops, tls, accepted, hostNames, forgottenHistory);
     }
 
     public GatewayOptions withHostNames(List<String> names) {
-        return new GatewayOptions(grpc, http, eventLoops, tls, tokens, List.copyOf(names));
+        return new GatewayOptions(grpc, http, eventLoops, tls, tokens, List.copyOf(names), forgottenHistory);
+    }
+
+    public GatewayOptions withForgottenHistory(@Nullable UUID ancestor) {
+        return new GatewayOptions(grpc, http, eventLoops, tls, tokens, hostNames, ancestor);
     }
 }

@@ -4,10 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +60,57 @@ class BarePositionTest extends RealProcessTest {
         assumeTrue(
                 sell() == 422,
                 "expected failure: after a false vouch, a position with no history passes for a new one");
+    }
+
+    @Test
+    void afterARestoreItPassesOverNoSaleUntilTheOperatorSaysThatNobodyHoldsALostOne() throws IOException {
+        start(1);
+        String lost = String.valueOf(cluster.leader().awaitReady().history());
+        committed(at(cluster.leader()).settle(sale("Z1", "cy")));
+        String backup = dir.resolve("backup").toString();
+        kestrel("backup", backup).succeeded();
+        cluster.killAllAndLoseSeals();
+        Path restored = dir.resolve("restored");
+        CommandRun.of(
+                        "restore",
+                        backup,
+                        "--dir",
+                        restored.toString(),
+                        "--nodes",
+                        "1",
+                        "--base-port",
+                        "0",
+                        "--parent-dead")
+                .succeeded();
+        start(ClusterOptions.in(restored).light());
+        LocalNode node = cluster.leader();
+        assertThat(node.http().post("/v1/append", SALE_AFTER_TWO).body()).contains("beyond_head");
+        committed(at(node).settle(sale("A1", "ann")));
+
+        assertThat(sell()).isEqualTo(422);
+        Append overGrpc = Append.of(Event.of("SeatSold", "seat:A1"))
+                .onlyIf(Clause.noneAfter(Query.tagged("seat:A1"), Position.of(2)));
+        assertThat(at(node).settle(overGrpc).toString()).contains("OTHER_HISTORY", "--forget-history " + lost);
+        assertThat(node.http().post("/dcb/append", """
+                {"events": [{"type": "SeatSold", "tags": ["seat:A1"]}],
+                 "condition": {"failIfEventsMatch": {"items": [{"tags": ["seat:A1"]}]}, "after": 2}}""").code()).isEqualTo(422);
+        kestrel("append", "SeatSold", "--unless", "tag=seat:A1", "--after", "2").endedWith(ExitCode.INVALID);
+
+        kestrel("append", "SeatSold", "--unless", "tag=seat:A2", "--after", "2").succeeded();
+        assertThat(node.http()
+                        .post("/v1/append?timeoutMillis=60000", SALE_AFTER_TWO.replace("A1", "A3"))
+                        .code())
+                .isEqualTo(200);
+        assertThat(sell("Kestrel-History", String.valueOf(node.awaitReady().history())))
+                .isEqualTo(200);
+        node.stop();
+        node.reconfigure(spec -> spec.plusArguments("--forget-history", lost));
+        node.start();
+        node.awaitReady();
+        assertThat(sell()).isEqualTo(409);
+        assertThat(at(node).settle(overGrpc))
+                .as("judged as it is, against the sale just made")
+                .isInstanceOf(AppendResult.Conflict.class);
     }
 
     /** Returns the history that was left. In the new one, seat A1 is sold at position 2. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -112,6 +113,17 @@ final class NodeOptions {
                     "A read replica keeps only so much of the log, such as 7d or 500GB, and reads older events from the archive or its parent. Default: all of it.")
     @Nullable
     String keepLocal;
+
+    // Lets callers that cannot name a history, such as UmaDB's clients, use every position again after a restore or a
+    // loss. Off because an `after` that was lost would then pass over sales. Give it once they have dropped their
+    // positions. See journal/bugs/bare-position-of-a-lost-history.md.
+    @Option(
+            names = "--forget-history",
+            paramLabel = "ID",
+            description =
+                    "After a restore or an accepted loss: your word that no caller still holds a position of this ended history. An 'after' that names no history is then taken as it is.")
+    @Nullable
+    UUID forgottenHistory;
 
     @Option(
             names = "--fan-out",
@@ -228,7 +240,8 @@ final class NodeOptions {
 
     GatewayOptions gateway() {
         GatewayOptions options = security.lock(GatewayOptions.of(grpc.resolve(), http.resolve()), cluster)
-                .withHostNames(hostNames());
+                .withHostNames(hostNames())
+                .withForgottenHistory(forgottenHistory);
         if (eventLoops != null) return options.withEventLoops(atLeast(1, "--event-loops", eventLoops));
         if (!Boolean.getBoolean(JvmFlags.SHARED_CORES)) return options;
         return options.withEventLoops(

@@ -6,12 +6,15 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.LostPositions;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Read;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -158,8 +161,19 @@ public final class AppendCommand implements Callable<Integer> {
         if (followUp != null) append = append.followedBy(followUp.following(event));
         if (notAfter != null) append = append.notAfter(notAfter.toInstant());
         try (KestrelClient client = connection.open(history.given)) {
+            if (history.given == null && after > 0)
+                requireNoLostPosition(client, append.condition().clauses());
             return AnswerReport.of(client.append(append), key).print(output, key);
         }
+    }
+
+    /** The client would pin the present history, of which the position need not be. */
+    private static void requireNoLostPosition(KestrelClient client, List<Clause> clauses) {
+        // Its answer brings the ancestors.
+        client.read(Read.of().with(Consistency.ANY));
+        LostPositions.of(client.ancestors())
+                .ifPresent(lost -> lost.requireNone(
+                        clauses, client.read(lost.passedOverBy(clauses)), "Name its history with --history"));
     }
 
     /** A tag may have an equals sign of its own. */

@@ -72,6 +72,7 @@ public final class AdmissionControl {
 
     private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
     final TracedResend resends = new TracedResend();
+    private final UnpinnedAppends unpinned;
     private final PagePool pages;
     private final ContactCheck contact;
     private final AtomicLong clients = new AtomicLong();
@@ -94,6 +95,12 @@ public final class AdmissionControl {
     }
 
     public AdmissionControl(EventStore store) {
+        this(store, null);
+    }
+
+    /** @param forgottenHistory see {@link UnpinnedAppends} */
+    public AdmissionControl(EventStore store, @Nullable UUID forgottenHistory) {
+        this.unpinned = new UnpinnedAppends(this, forgottenHistory);
         this.store = store;
         this.memory = store.memory();
         this.sampler = store.sampler();
@@ -257,9 +264,19 @@ public final class AdmissionControl {
         while (unanswered.sum() > 0 && deadlineNanos - System.nanoTime() > 0) LockSupport.parkNanos(1_000_000);
     }
 
-    /** Throws only if the token's scope forbids the group, which the store then never sees. */
-    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
+    /**
+     * Throws only before the store has seen the group, as when the token's scope forbids it.
+     *
+     * @param pinned whether the request has named the history
+     */
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, boolean pinned, Permit permit, Caller caller) {
         permit.token().spendOnGroupOf(group.members());
+        return pinned
+                ? appendInScope(group, permit, caller)
+                : unpinned.append(group, permit, caller, () -> appendInScope(group, permit, caller));
+    }
+
+    private CompletableFuture<List<AppendResult>> appendInScope(FlatGroup group, Permit permit, Caller caller) {
         return permit.token().limitsTypes() || permit.token().mayMeetOthersKeys()
                 ? new ScopedStore(this, permit, caller).append(group)
                 : append(group, caller);

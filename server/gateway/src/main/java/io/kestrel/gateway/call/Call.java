@@ -85,6 +85,7 @@ public final class Call {
     private final AtomicBoolean admitted = new AtomicBoolean();
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
+    private volatile boolean isPinned;
     private volatile boolean awaitingRoom;
     private long largestRulePageBytes;
     private boolean takesBlocks;
@@ -181,6 +182,7 @@ public final class Call {
 
     public void requireHistory(@Nullable UUID pinned) {
         admission.requireHistory(pinned);
+        if (pinned != null) isPinned = true;
     }
 
     public NodeStatus status() {
@@ -546,7 +548,7 @@ public final class Call {
         FlatGroup flat = FlatGroup.of(group);
         if (!hasAppended) admission.sampler().append(permit.token().name(), flat);
         hasAppended = true;
-        CompletableFuture<List<AppendResult>> outcome = admission.append(flat, permit, caller);
+        CompletableFuture<List<AppendResult>> outcome = admission.append(flat, isPinned, permit, caller);
         Charge charge = caller.charge().retain();
         return outcome.handle((answers, failure) -> {
             try {

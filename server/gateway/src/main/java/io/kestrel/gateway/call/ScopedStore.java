@@ -238,7 +238,7 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
                         && permit.scope().appends().contains(type));
     }
 
-    private static AppendResult notApplied(Throwable failure) {
+    static AppendResult notApplied(Throwable failure) {
         RuntimeException reason = AdmissionControl.explain(failure);
         return reason instanceof InvalidRequestException invalid
                 ? invalid.answer()

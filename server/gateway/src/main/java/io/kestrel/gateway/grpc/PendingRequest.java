@@ -45,6 +45,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     private long id;
     private long answerBytes;
     private boolean admitted;
+    private boolean isPinned;
     private boolean isAppend;
     private boolean lone;
     private int members;
@@ -64,6 +65,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
         CompletableFuture<?> outcome;
         try {
             admission.requireHistory(pinned);
+            isPinned = pinned != null;
             admission.admit();
             admitted = true;
             permit.token().spendRequest();
@@ -137,7 +139,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
 
     private CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
         admission.sampler().append(permit.token().name(), group);
-        return admission.append(group, permit, caller);
+        return admission.append(group, isPinned, permit, caller);
     }
 
     @Override

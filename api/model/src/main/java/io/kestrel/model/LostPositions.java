@@ -1,0 +1,62 @@
+package io.kestrel.model;
+
+import io.kestrel.model.AppendResult.Invalid;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The positions that a restore or an accepted loss may have given to other events: all beyond the fork point. A caller that sends one
+ * as an {@code after}, and does not name its history, is sure to have seen this log only up to the fork point. So its clause stands only
+ * if nothing matches between the two. It then means the same whichever history the position is of.
+ */
+public record LostPositions(Position fork) {
+    /** Empty if only plain vouches lie behind. Each is an operator's word that no position was lost. */
+    public static Optional<LostPositions> of(List<Ancestor> ancestors) {
+        return ancestors.stream()
+                .filter(ancestor -> ancestor.cause() != Ancestor.Cause.VOUCH)
+                .map(Ancestor::sharedThrough)
+                .min(Position::compareTo)
+                .map(LostPositions::new);
+    }
+
+    /** A fresh read of the newest match that each clause may not have seen, and would pass over. */
+    public Read passedOverBy(List<Clause> clauses) {
+        List<Selection> gaps = beyondTheFork(clauses).stream()
+                .map(clause -> Selection.newest(clause.query()).after(fork).before(next(clause.after())))
+                .toList();
+        return new Read(gaps, Consistency.FRESH);
+    }
+
+    /**
+     * @param passedOver the answer to {@link #passedOverBy}
+     * @param remedy how the caller can name a history
+     * @throws InvalidRequestException unless every clause stands
+     */
+    public void requireNone(List<Clause> clauses, ReadResult passedOver, String remedy) {
+        List<Clause> doubted = beyondTheFork(clauses);
+        for (int i = 0; i < doubted.size(); i++) {
+            Position after = doubted.get(i).after();
+            // The log could reach it before the append is judged, with a match that this read has not seen.
+            if (after.isAfter(passedOver.head()))
+                throw new InvalidRequestException(new Invalid(
+                        Invalid.Kind.BEYOND_HEAD,
+                        "after",
+                        "is %s, but the log ends at %s; use the head of a read".formatted(after, passedOver.head())));
+            var unseen = passedOver.matches().get(i).newest();
+            if (unseen != null)
+                throw new InvalidRequestException(new Invalid(
+                        Invalid.Kind.OTHER_HISTORY,
+                        "after",
+                        "%s names no history, and would pass over the event at %s. A restore or an accepted loss has given the positions beyond %s to other events. %s"
+                                .formatted(after, unseen.position(), fork, remedy)));
+        }
+    }
+
+    public List<Clause> beyondTheFork(List<Clause> clauses) {
+        return clauses.stream().filter(clause -> clause.after().isAfter(fork)).toList();
+    }
+
+    private static Position next(Position position) {
+        return position.value() == Long.MAX_VALUE ? position : Position.of(position.value() + 1);
+    }
+}
