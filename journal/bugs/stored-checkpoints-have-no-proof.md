@@ -25,3 +25,9 @@ race, and a run that misses it passes.
 **Cost.** Two columns, and two fields in a token. An application on `d09e3105` cannot read such a token.
 
 **Left.** An `EventSource` and a plain subscription's stored position bring no term.
+
+**A segment that was not reset** is now checked beside one that was. The flag on the shared token is gone: the token looks at its stack for a `ReplayToken`, which is all that differs
+between the two questions. `aProcessorCarriesOnAfterItsParentWasDeclaredDead…` failed before. It costs a walk of the stack for each event that is compared across histories.
+
+**A merged segment fell back to its lost token** at the end of a replay, as an independent check of the connectors found. Axon moves each half on by `upperBound`, which compared bare numbers.
+It goes by `covers` now. `aResetAfterARestoreReplaysOnly…` failed before.

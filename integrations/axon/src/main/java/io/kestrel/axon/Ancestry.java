@@ -47,15 +47,21 @@ final class Ancestry {
     void requireValid(KestrelTrackingToken token, UUID history) {
         token.checkpoints().forEach((earlier, checkpoint) -> {
             long position = checkpoint.getGlobalIndex();
-            // The start is the same in all.
-            if (earlier.equals(history) || position <= 0) return;
-            if (find(earlier, history)
-                    .filter(ancestor -> ancestor.allowsReader(Position.of(position), checkpoint.getTerm()))
-                    .isPresent()) return;
+            if (isKept(earlier, position, checkpoint.getTerm(), history)) return;
             throw new EventStoreException(
                     "This token is at position %d of history %s, but the cluster's history is %s. Check the address. After a restore or a loss, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
                             .formatted(position, earlier, history));
         });
+    }
+
+    /** May block. Whether a position of {@code earlier} means the same events in {@code history}. */
+    boolean isKept(UUID earlier, long position, long term, UUID history) {
+        // The start is the same in all.
+        return earlier.equals(history)
+                || position <= 0
+                || find(earlier, history)
+                        .filter(ancestor -> ancestor.allowsReader(Position.of(position), term))
+                        .isPresent();
     }
 
     private static boolean isBefore(UUID earlier, UUID later, NodeStatus status) {

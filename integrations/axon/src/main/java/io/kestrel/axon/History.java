@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
-import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
 import org.axonframework.messaging.core.Context;
 import org.axonframework.messaging.core.MessageStream;
 import org.axonframework.messaging.core.SimpleEntry;
@@ -62,7 +61,7 @@ final class History implements Pages {
                     .before(Position.of(head.value() + 1));
             return new Page(entries, false);
         }
-        ConsistencyMarker marker = new GlobalIndexConsistencyMarker(head.value());
+        ConsistencyMarker marker = translation.marker(head);
         entries.add(
                 new SimpleEntry<>(TerminalEventMessage.INSTANCE, Context.with(ConsistencyMarker.RESOURCE_KEY, marker)));
         return new Page(entries, true);

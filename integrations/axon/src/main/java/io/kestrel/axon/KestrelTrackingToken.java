@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.axonframework.eventsourcing.eventstore.EventStoreException;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.GlobalSequenceTrackingToken;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.ReplayToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +34,6 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
 
     /** Axon opens one stream for all segments, from their lower bound. These are the tokens of the furthest, by history. */
     private final transient @Nullable Map<UUID, KestrelTrackingToken> furthest;
-
-    /** Only a replay asks whether a new token covers the old one, and it asks that first. */
-    private transient volatile boolean isInAReplay;
 
     public KestrelTrackingToken(UUID history, long globalIndex) {
         this(history, globalIndex, null, null, null);
@@ -97,19 +95,27 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
                 || token.history.equals(history)
                 || Math.min(getGlobalIndex(), token.getGlobalIndex()) <= 0
                 || (ancestry == null && token.ancestry == null)) return super.covers(other);
-        if (placeOf(token).orElse(null) instanceof Long theirs) {
-            isInAReplay = true;
-            return getGlobalIndex() >= theirs;
-        }
+        if (placeOf(token).orElse(null) instanceof Long theirs) return getGlobalIndex() >= theirs;
         if (token.placeOf(this).orElse(null) instanceof Long own) {
             // Axon shows the engine no token while any segment is at its start, so this is the only check of the
             // others.
-            if (!token.isInAReplay) Objects.requireNonNull(token.ancestry).requireValid(this, token.history);
+            if (!isAskedAsTheTokenAtAReset())
+                Objects.requireNonNull(token.ancestry).requireValid(this, token.history);
             return own >= token.getGlobalIndex();
         }
         throw new EventStoreException(
                 "No fork point is known between %s and %s, so replays cannot be told from new events. Reset the processor from a token of the new history, at its old position or at the last that was kept, whichever is lower. See docs/integrations.md."
                         .formatted(this, token));
+    }
+
+    /**
+     * Axon asks a segment's own token, and the one that a reset has put aside, the same question about the same object. Only the caller
+     * differs. A {@link ReplayToken}'s own {@code covers} asks the token that it has come to.
+     */
+    private static boolean isAskedAsTheTokenAtAReset() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(ReplayToken.class.getName())
+                        && !frame.getMethodName().equals("covers")));
     }
 
     /** How far into this token's history the reader of a related history's token has seen. */
@@ -138,6 +144,18 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         KestrelTrackingToken lower = token.getGlobalIndex() < getGlobalIndex() ? token : this;
         return new KestrelTrackingToken(
                 lower.history, lower.getGlobalIndex(), lower.term, lower.forks, lower.ancestry, Map.copyOf(both));
+    }
+
+    /** Axon moves each half of a merged segment on by this. A half that is further only by what was lost must not stay behind. */
+    @Override
+    public TrackingToken upperBound(TrackingToken other) {
+        if (!(other instanceof KestrelTrackingToken token) || token.history.equals(history))
+            return super.upperBound(other);
+        if (!covers(token)) return token;
+        long kept = token.placeOf(this).orElse(getGlobalIndex());
+        return kept < getGlobalIndex()
+                ? new KestrelTrackingToken(token.history, kept, 0, token.forks, token.ancestry, null)
+                : this;
     }
 
     @Override

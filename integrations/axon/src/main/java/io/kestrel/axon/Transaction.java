@@ -6,10 +6,12 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,7 +38,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     private final List<TaggedEventMessage<?>> events;
 
     private final ConsistencyMarker marker;
-    private final List<Clause> clauses;
+    private final @Nullable Clause clause;
 
     /** What those handlers read, after Axon has made the condition, and how many events there were by then. */
     private final Map<History, Integer> lateReads = new ConcurrentHashMap<>();
@@ -56,9 +58,9 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
         this.events = events;
         this.marker = condition.consistencyMarker();
         long after = Math.max(0, GlobalIndexConsistencyMarker.position(marker));
-        this.clauses = marker.equals(ConsistencyMarker.INFINITY)
-                ? List.of()
-                : List.of(Clause.noneAfter(Translation.query(condition.criteria()), translation.ownPosition(after)));
+        this.clause = marker.equals(ConsistencyMarker.INFINITY)
+                ? null
+                : Clause.noneAfter(Translation.query(condition.criteria()), Position.of(after));
     }
 
     void dependOn(History read) {
@@ -105,16 +107,30 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
             sentEvents = translated.size();
             // Nothing is written, so there is nothing for the condition to protect.
             if (translated.isEmpty()) return CompletableFuture.completedFuture(ConsistencyMarker.ORIGIN);
-            List<Clause> all = new ArrayList<>(clauses);
+            List<Clause> late = new ArrayList<>();
             lateReads.forEach((read, eventsBefore) -> {
-                if (translated.size() > eventsBefore) read.stillHolds().ifPresent(all::add);
+                if (translated.size() > eventsBefore) read.stillHolds().ifPresent(late::add);
             });
-            Append append = Append.of(translated).onlyIf(new Condition(all));
-            return client.append(append)
+            Append append = Append.of(translated);
+            CompletableFuture<AsyncClient> sender = clause == null
+                    ? CompletableFuture.completedFuture(client)
+                    : translation.markerCheck().clientFor(marker, clause);
+            return sender.thenCompose(checked ->
+                            checked.append(append.onlyIf(checkedCondition()).onlyIf(new Condition(late))))
                     .thenApplyAsync(result -> markerOf(result, append.key()), KestrelEventStorageEngine.HANDLERS);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** A client that was given an earlier history takes a plain marker for one of that. */
+    private Condition checkedCondition() {
+        if (clause == null) return Condition.NONE;
+        Position after =
+                marker instanceof KestrelConsistencyMarker && client.history().orElse(null) instanceof UUID history
+                        ? client.positionIn(history, clause.after())
+                        : clause.after();
+        return Condition.of(Clause.noneAfter(clause.query(), after));
     }
 
     @Override
@@ -136,8 +152,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     /** Axon's own exceptions here are the kind that it does not retry. Only a refusal is safe to. */
     private ConsistencyMarker markerOf(AppendResult result, String key) {
         return switch (result) {
-            case AppendResult.Committed committed ->
-                new GlobalIndexConsistencyMarker(committed.last().value());
+            case AppendResult.Committed committed -> translation.marker(committed.last());
             case AppendResult.Conflict conflict ->
                 throw AppendEventsTransactionRejectedException.conflictingEventsDetected(marker);
             case AppendResult.Refused refused -> throw new UnavailableException(refused.reason(), refused.retryAfter());

@@ -1,5 +1,7 @@
 package io.kestrel.axon;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Data;
@@ -7,6 +9,8 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -14,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.EventStoreException;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
 import org.axonframework.messaging.core.Context;
@@ -36,6 +43,9 @@ final class Translation {
     private static final String ID = RESERVED + "id";
     private static final String VERSION = RESERVED + "version";
     private static final String TIME = RESERVED + "time";
+    /** Kestrel's metadata has no nulls. This lists the names that have one, each URL-encoded, with commas between. */
+    private static final String NULLS = RESERVED + "nulls";
+
     private static final QualifiedName UNNAMED_TYPE =
             new QualifiedName(UUID.randomUUID().toString());
 
@@ -52,11 +62,14 @@ final class Translation {
     Event toKestrel(TaggedEventMessage<?> tagged) {
         EventMessage message = tagged.event();
         Map<String, String> metadata = new HashMap<>();
+        Set<String> nulls = new TreeSet<>();
         message.metadata().forEach((name, value) -> {
             if (name.startsWith(RESERVED))
                 throw new EventStoreException("The metadata name " + name + " is reserved. Choose another.");
             if (value != null) metadata.put(name, value);
+            else nulls.add(URLEncoder.encode(name, UTF_8));
         });
+        if (!nulls.isEmpty()) metadata.put(NULLS, String.join(",", nulls));
         metadata.put(ID, message.identifier());
         metadata.put(VERSION, message.type().version());
         metadata.put(TIME, message.timestamp().toString());
@@ -69,12 +82,14 @@ final class Translation {
     /** Also takes events that other clients wrote, whatever they put under the reserved names. */
     MessageStream.Entry<EventMessage> toAxon(StoredEvent stored) {
         Event event = stored.event();
-        Map<String, String> metadata = new HashMap<>(event.metadata());
+        Map<String, @Nullable String> metadata = new HashMap<>(event.metadata());
         String id = orElse(
                 metadata.remove(ID),
                 Objects.toString(event.id(), "kestrel-" + stored.position().value()));
         String version = orElse(metadata.remove(VERSION), MessageType.DEFAULT_VERSION);
         String time = metadata.remove(TIME);
+        if (metadata.remove(NULLS) instanceof String nulls)
+            namesIn(nulls).forEach(name -> metadata.putIfAbsent(name, null));
         EventMessage message = new GenericEventMessage(
                 id,
                 new MessageType(event.type(), version),
@@ -93,6 +108,18 @@ final class Translation {
         return new KestrelTrackingToken(history, lastSeen.value(), client.termIn(history), forks, ancestry, null);
     }
 
+    /** Likewise. */
+    ConsistencyMarker marker(Position lastSeen) {
+        UUID history = client.history().orElseThrow();
+        return new KestrelConsistencyMarker(
+                lastSeen.value(),
+                List.of(new KestrelConsistencyMarker.Seen(history, lastSeen.value(), client.termIn(history))));
+    }
+
+    MarkerCheck markerCheck() {
+        return new MarkerCheck(client, ancestry);
+    }
+
     /** For a number that has come from this client's answers, and not from storage. */
     Position ownPosition(long value) {
         Position position = Position.of(value);
@@ -109,6 +136,16 @@ final class Translation {
 
     private static String orElse(@Nullable String given, String otherwise) {
         return given == null || given.isBlank() ? otherwise : given;
+    }
+
+    private static List<String> namesIn(String nulls) {
+        try {
+            return Stream.of(nulls.split(",", -1))
+                    .map(name -> URLDecoder.decode(name, UTF_8))
+                    .toList();
+        } catch (IllegalArgumentException ofAnotherClient) {
+            return List.of();
+        }
     }
 
     private static Instant timeOr(@Nullable String given, Instant otherwise) {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
 import org.axonframework.eventsourcing.eventstore.EventStore;
 import org.axonframework.eventsourcing.eventstore.GenericTaggedEventMessage;
+import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.SourcingCondition;
 import org.axonframework.eventsourcing.eventstore.StorageEngineBackedEventStore;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
@@ -57,6 +59,7 @@ import org.axonframework.messaging.eventhandling.processing.streaming.token.Wrap
 import org.axonframework.messaging.eventstreaming.EventCriteria;
 import org.axonframework.messaging.eventstreaming.StreamingCondition;
 import org.axonframework.messaging.eventstreaming.Tag;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -266,6 +269,22 @@ class EngineTest {
     }
 
     @Test
+    void metadataWithANullValueComesBack() {
+        Map<String, @Nullable String> metadata = new HashMap<>(Map.of("till", "7", "empty", ""));
+        for (String name : List.of("promo", "a,b", "", "é %2C")) metadata.put(name, null);
+        append(
+                AppendCondition.none(),
+                List.of(new GenericTaggedEventMessage<>(
+                        new GenericEventMessage(new MessageType("Sold"), "payload", metadata), Set.of(seat))));
+
+        assertThat(all(FluxUtils.of(engine.source(SourcingCondition.conditionFor(ofSeat), null)))
+                        .getFirst()
+                        .message()
+                        .metadata())
+                .containsExactlyInAnyOrderEntriesOf(metadata);
+    }
+
+    @Test
     void aStoredTokenResumesInItsOwnHistoryAndInNoOther() throws IOException {
         append(AppendCondition.none(), List.of(event("Held", seat)));
         var converter = new JacksonConverter();
@@ -306,6 +325,11 @@ class EngineTest {
             TrackingToken merged =
                     new MergedTrackingToken(stored(tokensOf(engine, 3).getLast()), stored(latest));
             assertThat(replaysAfterAReset(restored, merged, 3)).containsExactly(true, false, false);
+            TrackingToken afterTheReplay = ReplayToken.createReplayToken(merged);
+            for (TrackingToken next : tokensOf(restored.engine(), 2))
+                afterTheReplay = WrappedToken.advance(afterTheReplay, next);
+            assertThat(firstOf(restored, afterTheReplay).getResource(TrackingToken.RESOURCE_KEY))
+                    .isEqualTo(tokensOf(restored.engine(), 3).getLast());
             assertStreamIsRefused(restored, stored(tokensOf(engine, 1).getFirst()));
         }
     }
@@ -323,7 +347,8 @@ class EngineTest {
 
             assertThat(next.message().type().name()).isEqualTo("New");
             TrackingToken own = Objects.requireNonNull(next.getResource(TrackingToken.RESOURCE_KEY));
-            // It asks only this of a segment's token while another segment has none.
+            WrappedToken.advance(ReplayToken.createReplayToken(stored(old.getLast())), own);
+            // It asks only this of a segment's token while another segment has none, or has been reset.
             assertThatThrownBy(() -> old.getLast().covers(own)).hasMessageContaining("After a restore");
             assertThat(own.covers(old.getFirst())).isTrue();
             assertThat(old.getFirst().covers(own)).isFalse();
@@ -332,6 +357,41 @@ class EngineTest {
             assertStreamIsRefused(restored, own.lowerBound(old.getLast()));
             // Axon opens its stream again for a segment that it claims later only if the bound differs.
             assertThat(old.getFirst().lowerBound(old.getLast())).isNotEqualTo(old.getFirst());
+        }
+    }
+
+    @Test
+    void aMarkerBeyondTheForkPointPassesOverNoSale() throws IOException {
+        AppendCondition stillFree = AppendCondition.withCriteria(ofSeat);
+        List<TaggedEventMessage<EventMessage>> sale = List.of(event("Sold", seat));
+        Tag other = new Tag("other", seat.value());
+        ConsistencyMarker kept = append(AppendCondition.none(), List.of(event("Kept", other)));
+        try (ThreeNodes restored = nodes.restored(true)) {
+            ConsistencyMarker ofACommit = append(AppendCondition.none(), List.of(event("Lost", other)));
+            ConsistencyMarker ofARead = all(FluxUtils.of(engine.source(SourcingCondition.conditionFor(ofSeat), null)))
+                    .getLast()
+                    .getResource(ConsistencyMarker.RESOURCE_KEY);
+            EventStorageEngine there = restored.engine();
+            ConsistencyMarker sold = append(there, stillFree, sale);
+
+            for (ConsistencyMarker lost :
+                    List.of(ofACommit, ofARead, ofARead.lowerBound(sold), sold.lowerBound(ofARead))) {
+                assertThatThrownBy(() -> append(there, stillFree.withMarker(lost), sale))
+                        .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+                var converter = new JacksonConverter();
+                ConsistencyMarker stored = converter.convert(converter.convert(lost, byte[].class), lost.getClass());
+                assertThat(stored).isEqualTo(lost).isNotEqualTo(sold);
+            }
+            var onlyItsNumber = new GlobalIndexConsistencyMarker(GlobalIndexConsistencyMarker.position(ofARead));
+            assertThatThrownBy(() -> append(there, stillFree.withMarker(onlyItsNumber), sale))
+                    .hasMessageContaining("names no history");
+
+            append(there, stillFree.withMarker(sold), List.of(event("Refunded", seat)));
+            append(
+                    there,
+                    AppendCondition.withCriteria(EventCriteria.havingTags(other))
+                            .withMarker(kept),
+                    sale);
         }
     }
 
@@ -516,7 +576,12 @@ class EngineTest {
     }
 
     private ConsistencyMarker append(AppendCondition condition, List<? extends TaggedEventMessage<?>> events) {
-        return (ConsistencyMarker) engine.appendEvents(condition, null, List.<TaggedEventMessage<?>>copyOf(events))
+        return append(engine, condition, events);
+    }
+
+    private static ConsistencyMarker append(
+            EventStorageEngine to, AppendCondition condition, List<? extends TaggedEventMessage<?>> events) {
+        return (ConsistencyMarker) to.appendEvents(condition, null, List.<TaggedEventMessage<?>>copyOf(events))
                 .join()
                 .commit(null)
                 .join();

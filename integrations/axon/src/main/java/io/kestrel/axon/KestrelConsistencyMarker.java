@@ -1,0 +1,77 @@
+package io.kestrel.axon;
+
+import java.beans.ConstructorProperties;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
+import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
+import org.jspecify.annotations.Nullable;
+
+/** The position of the last event seen, and the history in which it means that. A later history may have other events up to there. */
+public final class KestrelConsistencyMarker extends GlobalIndexConsistencyMarker {
+    /** @param term of an entry that was committed at or after the position, or 0. It proves that a vouch has kept that position. */
+    public record Seen(UUID history, long position, long term) {}
+
+    private final List<Seen> seen;
+
+    @ConstructorProperties({"globalIndex", "seen"})
+    public KestrelConsistencyMarker(long globalIndex, List<Seen> seen) {
+        super(globalIndex);
+        this.seen = List.copyOf(seen);
+    }
+
+    public long getGlobalIndex() {
+        return position(this);
+    }
+
+    /** One for each history that it rests on. Only a bound of two markers has several. */
+    public List<Seen> getSeen() {
+        return seen;
+    }
+
+    @Override
+    protected ConsistencyMarker doLowerBound(GlobalIndexConsistencyMarker other) {
+        return bound(other, position(other) < getGlobalIndex());
+    }
+
+    @Override
+    protected ConsistencyMarker doUpperBound(GlobalIndexConsistencyMarker other) {
+        return bound(other, position(other) > getGlobalIndex());
+    }
+
+    /** Positions of two histories cannot be compared, so the bound holds only if both still do. */
+    private ConsistencyMarker bound(GlobalIndexConsistencyMarker other, boolean isTheOther) {
+        if (!(other instanceof KestrelConsistencyMarker marker)) return isTheOther ? other : this;
+        return isTheOther ? marker.alsoRestingOn(this) : alsoRestingOn(marker);
+    }
+
+    private KestrelConsistencyMarker alsoRestingOn(KestrelConsistencyMarker other) {
+        Stream<Seen> elsewhere = other.seen.stream()
+                .filter(theirs -> seen.stream().noneMatch(own -> own.history().equals(theirs.history())));
+        return new KestrelConsistencyMarker(
+                getGlobalIndex(), Stream.concat(seen.stream(), elsewhere).toList());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof KestrelConsistencyMarker marker
+                && marker.getGlobalIndex() == getGlobalIndex()
+                && marker.histories().equals(histories());
+    }
+
+    private List<UUID> histories() {
+        return seen.stream().map(Seen::history).toList();
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(getGlobalIndex(), histories());
+    }
+
+    @Override
+    public String toString() {
+        return "position " + getGlobalIndex() + " of history " + histories();
+    }
+}
