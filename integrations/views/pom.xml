@@ -48,7 +48,7 @@
     <dependency>
       <groupId>org.xerial</groupId>
       <artifactId>sqlite-jdbc</artifactId>
-      <scope>test</scope>
+      <scope>provided</scope>
     </dependency>
     <!-- To test that it is refused. -->
     <dependency>

@@ -15,6 +15,7 @@ final class Attempt {
 
     private final long startedNanos = System.nanoTime();
     private volatile boolean abandoned;
+    private volatile @Nullable Thread rollingBack;
 
     /** Set only while the handler runs. Before and after, a rollback could hit a commit, or the connection's next user. */
     private @Nullable Connection connection;
@@ -27,11 +28,17 @@ final class Attempt {
 
     /** Throws if it was abandoned meanwhile, and as an outage, since no event is to blame. */
     <T> T run(Sql sql, Database.Work<T> work) throws Exception {
+        dialect.interruptStatementsIf(
+                sql.connection(), () -> abandoned && !Thread.currentThread().equals(rollingBack));
         try {
             lend(sql.connection());
             return work.run(sql);
         } finally {
-            lend(null);
+            try {
+                lend(null);
+            } finally {
+                dialect.interruptNoStatements(sql.connection());
+            }
         }
     }
 
@@ -48,6 +55,7 @@ final class Attempt {
         abandoned = true;
         Thread thread = new Thread(this::rollBack, threadName);
         thread.setDaemon(true);
+        rollingBack = thread;
         thread.start();
     }
 

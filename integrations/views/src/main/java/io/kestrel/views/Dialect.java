@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /** What PostgreSQL and SQLite do differently. Each instance of a view has its own. */
@@ -53,6 +54,14 @@ sealed interface Dialect permits PostgresDialect, SqliteDialect {
     default void rollBack(Connection connection) throws SQLException {
         connection.rollback();
     }
+
+    /**
+     * From now on a statement fails as soon as {@code wanted} holds on the thread that runs it. It is needed where no other instance can
+     * end the transaction.
+     */
+    default void interruptStatementsIf(Connection connection, BooleanSupplier wanted) throws SQLException {}
+
+    default void interruptNoStatements(Connection connection) throws SQLException {}
 
     /** An expression of text, for {@link Checkpoints#mark}. */
     String transactionId();

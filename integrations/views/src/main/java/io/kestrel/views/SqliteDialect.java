@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -121,6 +122,16 @@ final class SqliteDialect implements Dialect {
     public void rollBack(Connection connection) throws SQLException {
         runScript(new Sql(connection), "SAVEPOINT kestrel_view; ROLLBACK; BEGIN");
         writers.leave(connection);
+    }
+
+    @Override
+    public void interruptStatementsIf(Connection connection, BooleanSupplier wanted) throws SQLException {
+        SqliteInterrupts.begin(connection, wanted);
+    }
+
+    @Override
+    public void interruptNoStatements(Connection connection) throws SQLException {
+        SqliteInterrupts.end(connection);
     }
 
     /** SQLite gives its transactions no ids. */

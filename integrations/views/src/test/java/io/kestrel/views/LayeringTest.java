@@ -25,7 +25,20 @@ class LayeringTest {
                         "org.jspecify..",
                         "java..",
                         "javax.sql",
+                        "org.sqlite",
                         "org.postgresql..")
+                .check(views);
+    }
+
+    /** An application on PostgreSQL does not have it. */
+    @Test
+    void onlyOneClassNeedsSqlitesDriver() {
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("SqliteInterrupts")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.sqlite..")
                 .check(views);
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,11 +18,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqliteViewTest {
     @TempDir
@@ -216,6 +220,27 @@ class SqliteViewTest {
             hung.close();
             assertThat(rows()).containsExactly("A:1");
             assertThat(database.select("SELECT note FROM notes")).containsExactly("own");
+        }
+
+        @ParameterizedTest
+        @ValueSource(strings = {"", "INSERT INTO notes "})
+        void norDoesAStatementThatHangs(String writing) throws Exception {
+            database.execute("CREATE TABLE notes (note VARCHAR)");
+            var hasHung = new AtomicBoolean();
+            RunningView view =
+                    start(seats().onFailure(QUICK_PARK.withAttempts(1)).onEvent((event, sql) -> {
+                        apply(event, sql);
+                        if (hasHung.getAndSet(true)) return;
+                        try (Statement endless = sql.connection().createStatement()) {
+                            endless.execute("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) " + writing
+                                    + "SELECT max(i) FROM n");
+                        } finally {
+                            sql.update("INSERT INTO notes VALUES ('late')");
+                        }
+                    }));
+
+            awaitRows(view, append("A:1"), "A:1");
+            assertThat(database.select("SELECT note FROM notes")).isEmpty();
         }
 
         @Test
