@@ -20,3 +20,13 @@ Nodes of the previous release list none.
 
 **Later.** An independent check (`client-list-with-frozen-replicas-is-refused`) was refused by a healthy cluster, with a list of replicas that had other names, or whose one live replica had restarted. So
 former replicas may hide under other names as voters may, and the rule for unrelated clusters does not apply if a replica answers.
+
+**A rehearsal with most of the list** was taken while the last address refused connections. It no longer is if the list has fewer of its nodes than it has voters: such a list was written for another
+cluster. The row `a/b/c, a/b/x` of `UnheardTest` failed before, and Python and TypeScript have the same. A cluster that was restored without `--parent-dead` onto a changed machine needs a new list, or the id.
+
+| From the other side, by argument | Why not |
+|---|---|
+| A rehearsal refuses callers that do not name it | The guide of `d09e3105` prints the restore without `--parent-dead`, which cannot be added later. Clusters that serve from such a restore would refuse every list with no id, and all plain HTTP. |
+| It refuses them only at its parent's addresses | That is the same restore, made in place. Backups do not record the addresses either. |
+
+So a rehearsal with all of its voters in the list, and any unrelated cluster, is still taken while the rest refuse connections. `anUnrelatedNodeIsNotTakenBesideTwoStoppedVoters` is expected to fail.

@@ -11,7 +11,8 @@ from kestrel_client._unheard import Unheard
     [
         ("abc", "a", "", True, False),
         ("abc", "abx", "c", True, False),
-        ("abc", "abx", "", True, True),
+        ("abc", "abx", "", True, False),
+        ("abcd", "abc", "", True, True),
         ("abcr", "abc", "r", True, True),
         ("abcrs", "ars", "bc", True, False),
         ("abcd", "abc", "d", True, False),

@@ -10,6 +10,7 @@ export class Unheard {
   readonly besideARehearsal: boolean;
   readonly #held: string[] = [];
   readonly #silent: number;
+  readonly #voters: number;
   /** How many of its nodes may be among `addresses`, under a name that it does not know. */
   readonly #unplaced: number;
   /** A list that has one read replica is likely to have more. */
@@ -40,6 +41,7 @@ export class Unheard {
     this.besideARehearsal = nodes.some((node) => node.ancestors.some((each) => !each.sameCluster));
     const hasOtherNames = this.#held.some((address) => !listed.has(address));
     const unplaced = new Set(members.filter((member) => member.voter).map((member) => member.id));
+    this.#voters = unplaced.size;
     for (const { id, grpcAddress } of members) {
       if (hasOtherNames ? given.includes(grpcAddress) : grpcAddress !== "") unplaced.delete(id);
     }
@@ -56,8 +58,10 @@ export class Unheard {
   doubtAbout(answering: string): string | undefined {
     // A paused node is silent, while a stale address usually refuses.
     const silentStrangers = this.addresses.length <= this.#unplaced ? 0 : this.#silent;
+    // A list that was written for a rehearsal would have all of its voters before it had any stranger.
+    const isAnothersList = this.addresses.length > this.#unplaced && this.#held.length < this.#voters;
     const doubtful = this.besideARehearsal
-      ? silentStrangers > 0 || this.addresses.length >= this.#held.length
+      ? silentStrangers > 0 || isAnothersList || this.addresses.length >= this.#held.length
       : !this.#besideAReplica && silentStrangers > this.#held.length;
     if (this.addresses.length === 0 || !doubtful) return undefined;
     return (

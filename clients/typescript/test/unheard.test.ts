@@ -8,7 +8,8 @@ import { Unheard } from "../src/unheard.js";
 for (const [given, voters, silent, rehearsal, taken] of [
   ["abc", "a", "", true, false],
   ["abc", "abx", "c", true, false],
-  ["abc", "abx", "", true, true],
+  ["abc", "abx", "", true, false],
+  ["abcd", "abc", "", true, true],
   ["abcr", "abc", "r", true, true],
   ["abcrs", "ars", "bc", true, false],
   ["abcd", "abc", "d", true, false],

@@ -32,6 +32,7 @@ class Unheard:
         known_once = {address for node in nodes for address in _known_to(node)}
         self.addresses = [address for address in self.addresses if address not in known_once]
         self._held = len(held)
+        self._voters = len({member.id for member in members if member.voter})
         self._silent = sum(address in silent for address in self.addresses)
         self.beside_a_rehearsal = any(not ancestor.same_cluster for node in nodes for ancestor in node.ancestors)
         # Its nodes may be in the list under names that it does not know.
@@ -48,7 +49,9 @@ class Unheard:
         # A paused node is silent, while a stale address usually refuses.
         silent_strangers = 0 if len(self.addresses) <= self._unplaced else self._silent
         if self.beside_a_rehearsal:
-            doubtful = silent_strangers > 0 or len(self.addresses) >= self._held
+            # A list that was written for a rehearsal would have all of its voters before it had any stranger.
+            is_anothers_list = len(self.addresses) > self._unplaced and self._held < self._voters
+            doubtful = silent_strangers > 0 or is_anothers_list or len(self.addresses) >= self._held
         else:
             doubtful = not self._beside_a_replica and silent_strangers > self._held
         if not self.addresses or not doubtful:

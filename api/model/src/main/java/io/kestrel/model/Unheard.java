@@ -14,11 +14,18 @@ import java.util.stream.Collectors;
  *
  * @param silent how many of them let the request wait, and did not turn the connection away
  * @param held how many of the list are the answering cluster's
+ * @param voters how many the answering cluster has
  * @param unplaced how many of its nodes may be among {@code addresses}, under a name that it does not know
  * @param besideAReplica a list that has one read replica is likely to have more
  */
 public record Unheard(
-        List<String> addresses, int silent, int held, int unplaced, boolean besideAReplica, boolean besideARehearsal) {
+        List<String> addresses,
+        int silent,
+        int held,
+        int voters,
+        int unplaced,
+        boolean besideAReplica,
+        boolean besideARehearsal) {
     /**
      * @param answers of one cluster, by {@link HostAddress}
      * @param silent likewise
@@ -63,6 +70,11 @@ public record Unheard(
                 unheard,
                 (int) unheard.stream().filter(silent::contains).count(),
                 held.size(),
+                (int) members.stream()
+                        .filter(Member::voter)
+                        .map(Member::id)
+                        .distinct()
+                        .count(),
                 unplaced.size() + (int) replicas,
                 nodes.stream().anyMatch(node -> node.role() == NodeStatus.Role.REPLICA),
                 nodes.stream().flatMap(node -> node.ancestors().stream()).anyMatch(each -> !each.sameCluster()));
@@ -72,8 +84,10 @@ public record Unheard(
     public Optional<String> doubtAbout(ClusterId answering) {
         // A paused node is silent, while a stale address usually refuses.
         int silentStrangers = addresses.size() <= unplaced ? 0 : silent;
+        // A list that was written for a rehearsal would have all of its voters before it had any stranger.
+        boolean isAnothersList = addresses.size() > unplaced && held < voters;
         boolean doubtful = besideARehearsal
-                ? silentStrangers > 0 || addresses.size() >= held
+                ? silentStrangers > 0 || isAnothersList || addresses.size() >= held
                 : !besideAReplica && silentStrangers > held;
         if (addresses.isEmpty() || !doubtful) return Optional.empty();
         return Optional.of(

@@ -34,7 +34,9 @@ class UnheardTest {
             A/B/C,  a/x/y,  A,                B/C,              true,      false
             N,      a,      N at a,           N at b/N at c,    true,      false
             N,      a,      N at a,           -,                true,      true
-            a/b/c,  a/b/x,  a/b,              -,                true,      true
+            a/b/c,  a/b/x,  a/b,              -,                true,      false
+            A/B/C,  a/b/c,  A/B,              -,                true,      true
+            a/b/c/d, a/b/c, a/b/c,            -,                true,      true
             a/b,    a,      a,                -,                true,      false
             a/b/c/r, a/b/c, a/b/c,            -,                true,      true
             a/b/c/r, a/b/c, a/b/c,            r,                true,      true
@@ -59,9 +61,9 @@ class UnheardTest {
     }
 
     @Test
-    void aRehearsalWithMostOfTheListIsNotTakenWhileTheRestRestarts() {
+    void anUnrelatedNodeIsNotTakenBesideTwoStoppedVoters() {
         assumeFalse(
-                isTaken("a/b/c", "a/b/x", "a/b", "-", true),
+                isTaken("a/b/c", "a", "a", "-", false),
                 "expected failure: a list with no id reaches another cluster while its own addresses refuse connections");
     }
 
