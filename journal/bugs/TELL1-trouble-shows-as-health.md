@@ -15,4 +15,13 @@ A voter takes over only a higher count than its own. If it took the age of an eq
 **Tests.** `TroubleInTheStatusTest`. The guide's step is prose, and was checked with `runbook-moving-back-leaves-the-cluster-without-an-archive`.
 
 **Cost.** A summary has two more numbers at its end, which `d09e3105` ignores. Voters go on exchanging summaries for an hour after the last
-replica has gone. If all are down at once, they forget the count.
+replica has gone.
+
+## Two more
+
+| How it showed | Fix |
+|---|---|
+| Voters that were all down at once forgot a dead replica | Each keeps the count in `most-replicas`, with the time since which it has missed one. A thread of its own writes that when it changes. |
+| `status` said that no node answers, while the node could not read its tokens | Every command that looks for the cluster repeats a node's reason for giving no status |
+
+Both cases of `TroubleInTheStatusTest` were seen to fail.

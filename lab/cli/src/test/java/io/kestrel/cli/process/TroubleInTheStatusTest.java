@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.peer.Versions;
@@ -52,6 +53,39 @@ class TroubleInTheStatusTest extends RealProcessTest {
             voter.start();
             awaitInTheTree(voter, "replicasLately", 1);
         }
+    }
+
+    @Test
+    void aReplicaThatDiesWhileEveryVoterIsDownIsMissed() {
+        start(options(1).replicas(1));
+        LocalNode voter = cluster.node("n1");
+        awaitInTheTree(voter, "replicasLately", 1);
+        await("the count to be saved", () -> Files.exists(voter.dataDir().resolve("most-replicas")));
+        cluster.killAll();
+
+        voter.start();
+
+        voter.awaitReady();
+        assertThat(client().status().details().get("tree"))
+                .isInstanceOfSatisfying(
+                        Map.class,
+                        tree -> assertThat(tree.get("replicasLately")).hasToString("1"));
+    }
+
+    @Test
+    void aNodeThatCannotReadItsTokensIsNotCalledSilent() throws IOException {
+        start(options(1).secure(true));
+        Files.delete(cluster.secrets().orElseThrow().tokens().path());
+
+        await(
+                "it to refuse every token",
+                () -> kestrel("status", "--timeout", "120").exitCode() != ExitCode.OK);
+
+        assertThat(kestrel("status", "--timeout", "120")
+                        .endedWith(ExitCode.UNAVAILABLE)
+                        .err())
+                .contains("cannot read its tokens")
+                .doesNotContain("No node answers");
     }
 
     @Test

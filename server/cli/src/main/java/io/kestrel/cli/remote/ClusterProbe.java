@@ -11,6 +11,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the one that was named or found, if any
  * @param answers by gRPC address; empty for a node that did not answer
  * @param strangers the nodes of other clusters, by gRPC address
+ * @param excuses what each node said that answered with no status, by gRPC address
  * @param refusal why it is not known which cluster is meant, or why that one is not there
  * @param mayPass whether that rests on addresses that gave no answer
  */
@@ -42,6 +45,7 @@ record ClusterProbe(
         @Nullable ClusterId cluster,
         Map<String, Optional<NodeStatus>> answers,
         Map<String, NodeStatus> strangers,
+        Map<String, String> excuses,
         @Nullable String refusal,
         boolean mayPass) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -92,12 +96,13 @@ record ClusterProbe(
         listed.forEach(address -> answers.put(address, Optional.empty()));
         ClusterId cluster = given.cluster();
         Set<String> silent = ConcurrentHashMap.newKeySet();
+        Map<String, String> excuses = new ConcurrentSkipListMap<>();
         ClusterProbe probe;
         try (ClientRuntime runtime = ClientRuntime.start(1)) {
             List<String> next = given.addresses();
             var hosts = askEachHost(runtime, credentials, next, timeout);
             do {
-                answers.putAll(ask(runtime, credentials, next, timeout, silent));
+                answers.putAll(ask(runtime, credentials, next, timeout, silent, excuses));
                 try {
                     if (cluster == null) {
                         Map<String, NodeStatus> all = withHosts(answers, hosts, silent);
@@ -105,25 +110,33 @@ record ClusterProbe(
                         Unheard unheard = Unheard.among(given.addresses(), all, silent);
                         if (cluster != null && unheard.doubtAbout(cluster).orElse(null) instanceof String doubt)
                             return new ClusterProbe(
-                                    null, answers, Map.of(), "The addresses name no cluster, and " + doubt + ".", true);
+                                    null,
+                                    answers,
+                                    Map.of(),
+                                    excuses,
+                                    "The addresses name no cluster, and " + doubt + ".",
+                                    true);
                     }
                 } catch (InvalidRequestException several) {
                     return new ClusterProbe(
                             null,
                             answers,
                             Map.of(),
+                            excuses,
                             "The addresses " + several.answer().message() + ".",
                             false);
                 }
                 probe = within(
                         cluster,
                         answers,
+                        excuses,
                         () -> Unheard.among(given.addresses(), withHosts(answers, hosts, silent), silent)
                                 .mayHideTheNamedCluster());
                 next = probe.refusal == null ? probe.notYetAsked() : probe.votersBehind(hosts);
             } while (!next.isEmpty());
         }
         if (heard(answers).isEmpty()) {
+            if (!excuses.isEmpty()) throw new CommandFailure(ExitCode.UNAVAILABLE, String.join(" ", probe.notes()));
             throw new CommandFailure(
                     ExitCode.UNAVAILABLE,
                     "No node answers at " + String.join(", ", answers.keySet())
@@ -147,7 +160,10 @@ record ClusterProbe(
 
     /** A node with no history may be about to join. */
     private static ClusterProbe within(
-            @Nullable ClusterId cluster, Map<String, Optional<NodeStatus>> answers, BooleanSupplier mayBeAway) {
+            @Nullable ClusterId cluster,
+            Map<String, Optional<NodeStatus>> answers,
+            Map<String, String> excuses,
+            BooleanSupplier mayBeAway) {
         Map<String, NodeStatus> all = heard(answers);
         Map<String, NodeStatus> strangers = new LinkedHashMap<>(all);
         strangers
@@ -160,6 +176,7 @@ record ClusterProbe(
                 cluster,
                 own,
                 strangers,
+                excuses,
                 onlyStrangers ? "No node of the cluster " + cluster + " answers." : null,
                 onlyStrangers && mayBeAway.getAsBoolean());
     }
@@ -180,6 +197,7 @@ record ClusterProbe(
     List<String> notes() {
         List<String> notes = new ArrayList<>();
         if (refusal != null) notes.add(refusal);
+        excuses.forEach((address, why) -> notes.add("%s runs, but gives no status: %s.".formatted(address, why)));
         strangers.forEach((address, node) -> notes.add("%s is of another cluster, %s."
                 .formatted(address, ClusterId.of(node).orElseThrow())));
         Map<UUID, List<String>> holders = new LinkedHashMap<>();
@@ -311,7 +329,8 @@ record ClusterProbe(
             Credentials credentials,
             List<String> addresses,
             Duration timeout,
-            Set<String> silent) {
+            Set<String> silent,
+            Map<String, String> excuses) {
         long askedNanos = System.nanoTime();
         Map<String, CompletableFuture<Optional<NodeStatus>>> calls = new LinkedHashMap<>();
         for (String address : addresses) {
@@ -320,6 +339,11 @@ record ClusterProbe(
                 node.close();
                 // A node that turns the token away has answered, and what it said is what the operator needs to hear.
                 if (failure != null && failure.getCause() instanceof InvalidRequestException denial) throw denial;
+                // Only a node says when to try again.
+                if (failure != null
+                        && failure.getCause() instanceof UnavailableException refused
+                        && refused.retryAfter().isPositive())
+                    excuses.put(address, EventFormat.printable(String.valueOf(refused.getMessage())));
                 if (failure != null && System.nanoTime() - askedNanos > timeout.toNanos() / 2) silent.add(address);
                 return Optional.ofNullable(status);
             }));

@@ -67,7 +67,15 @@ public final class StatusCommand implements Callable<Integer> {
                                 status.head(),
                                 status.details().getOrDefault("release", "?"),
                                 diskFullIn(status)),
-                        () -> table.add(idAt(probe, address), address, "unreachable", "no", "-", "-", "-", "-")));
+                        () -> table.add(
+                                idAt(probe, address),
+                                address,
+                                probe.excuses().containsKey(address) ? "refusing" : "unreachable",
+                                "no",
+                                "-",
+                                "-",
+                                "-",
+                                "-")));
         for (String id : notHeardFrom(probe)) table.add(id, "?", "not heard from", "no", "-", "-", "-", "-");
         return table
                 + zones(probe)

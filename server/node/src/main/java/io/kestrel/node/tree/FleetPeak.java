@@ -35,8 +35,17 @@ final class FleetPeak {
     }
 
     synchronized void learnFrom(Decoder in, long nowNanos) {
-        long heard = in.number();
-        long ageNanos = in.number();
+        learn(in.number(), in.number(), nowNanos);
+    }
+
+    /** @param missedNanos for how long there have been fewer, or 0 */
+    record Count(long most, long missedNanos) {}
+
+    synchronized Count count(long nowNanos) {
+        return new Count(peak, last < peak ? Math.max(1, nowNanos - lastAtPeakNanos) : 0);
+    }
+
+    synchronized void learn(long heard, long ageNanos, long nowNanos) {
         if (heard <= peak || ageNanos > REMEMBERED_NANOS) return;
         peak = heard;
         lastAtPeakNanos = nowNanos - ageNanos;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's part in the tree of read replicas, whether it is a voter at a root or a replica further down. */
 public final class ReplicaTree implements AutoCloseable {
@@ -22,6 +23,9 @@ public final class ReplicaTree implements AutoCloseable {
     private final FeedSource source;
     private final Feeder feeder;
     private final FleetPeak peak = new FleetPeak();
+
+    /** Null on a read replica. */
+    private final @Nullable FleetPeakFile peakFile;
 
     /**
      * @param agreed whether neither healing nor the archive has anything against this node's log
@@ -49,6 +53,8 @@ public final class ReplicaTree implements AutoCloseable {
                 state.readiness()::isReady,
                 Runtime.getRuntime().maxMemory() / 16,
                 config.onFatal());
+        peakFile = source instanceof VoterFeedSource root ? new FleetPeakFile(config, root.peak) : null;
+        if (peakFile != null) peakFile.start();
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
         if (source instanceof VoterFeedSource root) root.serveSummary(feeder::subtree);
         if (self.voter()) new FirstBatch(network, state.log()).serve(() -> consensus.leader() != null);
@@ -80,6 +86,7 @@ public final class ReplicaTree implements AutoCloseable {
                 source instanceof VoterFeedSource root
                         ? root.mostReplicasLately(feeder.subtree())
                         : peak.note(replicas, System.nanoTime()));
+        if (peakFile != null) peakFile.onCounted();
         details.put("depth", source.depth());
         if (!self.zone().isEmpty()) details.put("zone", self.zone());
         details.put("peerBytesSent", network.sentBytes());
@@ -99,5 +106,6 @@ public final class ReplicaTree implements AutoCloseable {
     @Override
     public void close() {
         feeder.close();
+        if (peakFile != null) peakFile.close();
     }
 }

@@ -42,7 +42,7 @@ final class VoterFeedSource implements FeedSource {
     private final Consensus consensus;
     private final Function<Caller, CompletableFuture<FreshHead>> readIndex;
     private final Map<String, Heard> otherRoots = new ConcurrentHashMap<>();
-    private final FleetPeak peak = new FleetPeak();
+    final FleetPeak peak = new FleetPeak();
     private volatile @Nullable Milestone milestone;
     private volatile long currentAtNanos;
     private volatile long toldNanos = System.nanoTime();
