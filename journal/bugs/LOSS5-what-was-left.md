@@ -18,6 +18,19 @@ by `d09e3105`, which passes over a sub-folder.
 
 **Cost.** One more listing whenever an archive is opened.
 
-**Left.** An archive gets its mark when this build first writes to it. A replica that never ran after a restore, and is promoted
-with the old archive or none, has met nothing that knows of the restore. Only a restore that wrote to its source could change that,
-and a source may be read-only, or a copy.
+## Three more
+
+| How it showed | Fix | Test, seen to fail |
+|---|---|---|
+| A replica that never ran after a restore was promoted with the old archive | `restore --parent-dead` leaves a mark in `ends/-replaced/`, and `promote` looks for it. A source that is read-only gets a note. | `RestoreDefaultsTest` |
+| `d09e3105` restored a backup, or an archive, of format 5 | A mark in `ends/` names the format. That release takes it for a number, and stops with the mark's words. This one refuses a later format. | The same |
+
+A new version in the root's name would not have covered a backup that was begun earlier. A second root makes `d09e3105` advise moving it away.
+
+**Cost.** `d09e3105` shows its refusal as an unexpected error. A `--parent-dead` that was given in a rehearsal makes a later promotion need `--revive`.
+
+**Left,** each with an expected failure:
+
+- A replica that is promoted with no archive, or with one that the restore did not read or could not write, meets nothing that knows of the restore.
+- The third: a copy without `histories/` that only `d09e3105` has written. That release writes no such folder for a first history, and no entry names its
+  history. After a vouch, the copy has the very bytes of a sound backup of a cluster that had an election. No check can refuse one and pass the other.

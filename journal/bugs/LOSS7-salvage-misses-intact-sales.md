@@ -23,3 +23,9 @@ is [read too](salvage-overlooks-what-was-set-aside.md).
 
 **Tests.** `CutSuffixesTest.aFlippedBitCostsAtMostTheBatchThatItIsIn` and `aCopySaysThatItsLastBatchCouldNotBeRead`, `SalvageTest`, and
 `ExportRoundTripTest.anExportThatAcceptsAnyLagNeedsNoMajority`.
+
+## A script that lost its verdict
+
+`copy-one-bad-bit-hides-the-rest-of-a-cut` came to say "nothing was cut". It kills both followers and then appends, but a leader now
+writes nothing that [a second voter has not checked](commits-rested-on-one-index.md). Its log had none of the late appends, so nothing was lost.
+The copy in `lab/known-bugs` has five voters, and leaves the leader one follower.

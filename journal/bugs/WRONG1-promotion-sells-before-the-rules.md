@@ -21,3 +21,22 @@ Not taken:
 
 **Cost.** With `--rules`, `init` needs one founder's index to be current. At first it needed each one's. An independent check
 showed that one bad bit then blocked the founding for good: that index waited for a repair, and the repair for the founding.
+
+## The default
+
+Demanding the option was taken after all, for clusters that have had rules. `restore --parent-dead` and `promote --old-voters-stopped` go through
+`RulesChoice`, which refuses at the first rule that they meet, unless `--rules` or `--keep-rules` is given. They read on beyond `--through` and `--until`
+for one. `RestoreDefaultsTest` has both; the restore's case was seen to fail.
+
+**Cost.** Such a procedure needs one more option, as the adapted `runbook-payment-for-a-lost-hold-sells-a-seat-twice` in `lab/known-bugs` does. With neither
+option and no rule, a promotion reads its log once more, and a cut restore reads the whole archive.
+
+**Left,** as two expected failures. A source from before the cluster's first rule has the same bytes as that of a cluster which never had one. Only
+refusing every restore and promotion would help.
+
+Not taken:
+
+- Answering a change of rule only once the archive and the replicas have it. An outage of either would then stop changes of rule, and a backup gains nothing.
+- Applying the changes beyond `--through` unasked. A restore may be meant to undo just such a change.
+- A cluster that takes no appends until the rules are confirmed. It stalls the same procedures, later, and needs a gate in the commit path.
+- Staying closed for some seconds after `init`. No time is long enough for an operator.

@@ -114,7 +114,7 @@ async def E4(r):
     await r.power_cut(*r.voters)
     await r.kill(level)
     for node in new:
-        words = ["promote", "--data", node.data, "--old-voters-stopped", *["--archive", r.archive] * (node is small)]
+        words = ["promote", "--data", node.data, "--old-voters-stopped", "--keep-rules", *["--archive", r.archive] * (node is small)]
         await shell("timeout", "-s", "KILL", r.rand.uniform(0.4, 1.5), r.kestrel, *words)
         await r.command(*words, or_else="P194 promote fails")
     await r.power_cut(*new)

@@ -2,6 +2,7 @@ package io.kestrel.archive;
 
 import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.DamagedBlockException;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Archive {
     private static final String VERSION = "v1";
+    private static final String REPLACED = "ends/-replaced/";
 
     /** Who writes the archive. One cannot continue the other's, since they number the entries differently. */
     public enum Kind {
@@ -133,8 +135,7 @@ public final class Archive {
                     .formatted(roots.stream().map(Root::folder).toList()));
         }
         Root root = roots.getFirst();
-        if (!root.version.equals(VERSION))
-            throw new ArchiveException("This Kestrel is too old for that archive. Run the release that wrote it.");
+        if (!root.version.equals(VERSION)) throw tooNew();
         Kind kind = Kind.valueOf(root.kind.toUpperCase(Locale.ROOT));
         ArchiveObjects objects = place.under(root.folder());
         return new Archive(
@@ -168,6 +169,26 @@ public final class Archive {
                                         : "If the cluster still runs, wait until its archive is current.",
                                 command,
                                 Math.max(heldPosition, last.chain().position())));
+    }
+
+    static ArchiveException tooNew() {
+        return new ArchiveException("This Kestrel is too old for that archive. Run the release that wrote it.");
+    }
+
+    /**
+     * Notes that a restore has taken the place of {@link #history}, for read replicas that were not running to hear of it. It gives
+     * up at once, since the place may be read-only.
+     */
+    public void markReplaced() throws IOException {
+        if (kind == Kind.BACKUP) return;
+        var marks = new ArchiveObjects(objects.store(), objects.root() + REPLACED, Duration.ZERO);
+        marks.put(CheckedName.of(history().toString()), ByteSource.of(new byte[0]), 0);
+    }
+
+    public boolean isReplaced() throws IOException {
+        return objects.under(REPLACED)
+                .list(name -> CheckedName.fieldsOf(name, 1) instanceof String[] fields ? fields[0] : null)
+                .contains(history().toString());
     }
 
     /** The latest that has written it. */

@@ -1,5 +1,6 @@
 package io.kestrel.archive;
 
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.compress.ByteSource;
@@ -34,12 +35,21 @@ public final class ArchivedLog {
         }
     }
 
+    /**
+     * Among the marks, where every reader looks first. Releases of format 4 take it for a number, and stop with these words. It sorts
+     * before the numbers, so later listings skip it.
+     */
+    private static final String NEEDS_FORMAT = "-this-needs-a-release-that-reads-entry-format-";
+
     private final ArchiveObjects segments;
     private final ArchiveObjects ends;
     /** Listings of marks begin at these, since a bucket with versions would first walk through every one that was ever deleted. */
     private volatile long highestMark;
 
     private volatile long lowestMark;
+
+    /** Up to this one, the batches themselves show their format. */
+    private volatile int markedFormat = EntryFormat.COMPRESSED_BATCHES;
 
     ArchivedLog(ArchiveObjects segments, ArchiveObjects ends) {
         this.segments = segments;
@@ -144,6 +154,15 @@ public final class ArchivedLog {
         });
     }
 
+    /** Keeps releases that cannot read this format from taking the entries for their own. It must come before any such entry. */
+    public void markFormat(int format) throws IOException {
+        if (format <= markedFormat) return;
+        String name = CheckedName.of(NEEDS_FORMAT + format);
+        if (!ends.list("", found -> found, found -> found.compareTo(name) >= 0).contains(name))
+            ends.put(name, ByteSource.of(new byte[0]), 0);
+        markedFormat = format;
+    }
+
     /** 0 if no end has been marked. */
     public long markedEnd() throws IOException {
         List<Long> marks = marks();
@@ -175,6 +194,9 @@ public final class ArchivedLog {
     }
 
     private static @Nullable Long parseMark(String name) {
-        return CheckedName.fieldsOf(name, 1) instanceof String[] fields ? Long.valueOf(fields[0]) : null;
+        if (!(CheckedName.fieldsOf(name, 1) instanceof String[] fields)) return null;
+        if (!fields[0].startsWith(NEEDS_FORMAT)) return Long.valueOf(fields[0]);
+        if (Integer.parseInt(fields[0].substring(NEEDS_FORMAT.length())) > EntryFormat.NEWEST) throw Archive.tooNew();
+        return null;
     }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
@@ -74,6 +75,20 @@ class ArchivedLineageTest extends ArchiveFixture {
 
         kestrel("backup", backup.toString()).succeeded();
         check(backup).succeeded();
+    }
+
+    /** Without its marks, a backup is as d09e3105 wrote it. */
+    @Test
+    void aCopyThatLacksItAndWasNeverMarked() throws IOException {
+        startASecondHistory();
+        Path backup = dir.resolve("backup");
+        kestrel("backup", backup.toString()).succeeded();
+        Folders.delete(filesIn(backup, "/histories").getFirst());
+        Folders.delete(filesIn(backup, "/ends/-histories").getFirst());
+
+        assumeFalse(
+                check(backup).exitCode() == ExitCode.OK,
+                "expected failure: a copy of the previous release's backup passes without histories/");
     }
 
     private LocalNode startASecondHistory() {

@@ -228,7 +228,15 @@ class ModellingGuideTest extends RealProcessTest {
         before.close();
         cluster.close();
         Path restored = dir.resolve("restored");
-        CommandRun.of("restore", backup, "--dir", restored.toString(), "--base-port", "0", "--parent-dead")
+        CommandRun.of(
+                        "restore",
+                        backup,
+                        "--dir",
+                        restored.toString(),
+                        "--base-port",
+                        "0",
+                        "--parent-dead",
+                        "--keep-rules")
                 .succeeded();
         start(ClusterOptions.in(restored).light());
 

@@ -68,7 +68,8 @@ class PromoteTest extends PromotionFixture {
         LocalCluster lost = cluster;
         LocalCluster next = newRegion(3);
         for (int i = 0; i < 3; i++)
-            promote(move(lost.replicas().get(i), next.nodes().get(i)), STOPPED).succeeded();
+            promote(move(lost.replicas().get(i), next.nodes().get(i)), STOPPED, "--keep-rules")
+                    .succeeded();
         found(next);
 
         KestrelClient buyer = client();

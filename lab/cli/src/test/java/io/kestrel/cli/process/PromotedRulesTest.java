@@ -35,7 +35,11 @@ class PromotedRulesTest extends PromotionFixture {
         promote(move(cluster.node("r3"), next.node("n2")), STOPPED, "--rules", file)
                 .succeeded();
         Folders.copy(next.node("n2").dataDir(), forgotten.dataDir());
-        assertThat(promote(forgotten.dataDir(), STOPPED).succeeded().err()).contains("--rules");
+        assertThat(promote(forgotten.dataDir(), STOPPED)
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("--rules");
+        promote(forgotten.dataDir(), STOPPED, "--keep-rules").succeeded();
         cluster = next;
         next.startAll();
         for (LocalNode voter : next.nodes())

@@ -98,7 +98,12 @@ record RegionLoss(
             Folders.copy(copyOf((voter.spec().number() - 1) % sources().size()), voter.dataDir());
             // The faulty network's proxies go on listening for the dead.
             List<String> words = new ArrayList<>(List.of(
-                    "promote", "--data", voter.dataDir().toString(), "--old-voters-stopped", "--addresses-reused"));
+                    "promote",
+                    "--data",
+                    voter.dataDir().toString(),
+                    "--old-voters-stopped",
+                    "--addresses-reused",
+                    "--keep-rules"));
             if (archive != null) words.addAll(List.of("--archive", archive));
             var said = new StringWriter();
             var out = new PrintWriter(said, true);

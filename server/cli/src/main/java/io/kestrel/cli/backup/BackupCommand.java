@@ -17,12 +17,14 @@ import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
+import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,6 +124,7 @@ public final class BackupCommand implements Runnable {
         long target;
         UUID history;
         List<String> addresses;
+        int format;
         try (KestrelClient client = connection.open()) {
             target = client.read(Read.of(Selection.count(Query.ALL)).with(any ? Consistency.ANY : Consistency.FRESH))
                     .head()
@@ -129,6 +132,7 @@ public final class BackupCommand implements Runnable {
             NodeStatus status = client.status();
             history = client.history().orElseGet(() -> Objects.requireNonNull(status.history()));
             addresses = BatchSource.addressesOf(connection, status);
+            format = formatIn(status);
         }
         Archive archive;
         Fingerprint earlier;
@@ -141,12 +145,28 @@ public final class BackupCommand implements Runnable {
             appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
             // First, since the cluster's id depends on it, and even an unfinished backup can be restored.
             if (lineage != null) store(lineage, archive);
+            archive.log().markFormat(format);
             fetch(source, appender, target);
         }
+        if (format < EntryFormat.NEWEST) markAnyLaterFormat(archive);
         ChainHead head = checkLog(archive, quick ? earlier : ArchiveReader.START);
         if (head.isBefore(appender.head()))
             throw new CommandFailure(ExitCode.FAILED, place + " does not hold what was written to it.");
         report(history, head, head.position() - earlier.chain().position(), !quick);
+    }
+
+    private static int formatIn(NodeStatus status) {
+        return status.details().get("entryFormat") instanceof Number format ? format.intValue() : EntryFormat.OLDEST;
+    }
+
+    /** An upgrade may have ended while the batches were fetched. */
+    private void markAnyLaterFormat(Archive archive) throws IOException {
+        try (KestrelClient client = connection.open()) {
+            archive.log().markFormat(formatIn(client.status()));
+        } catch (UnavailableException _) {
+            output.note(
+                    "The cluster no longer says which entry format it writes, so restore this with this release or a later one.");
+        }
     }
 
     /** A history that began with a plain vouch adds to the earlier one's backup, if the cluster has all of that. */

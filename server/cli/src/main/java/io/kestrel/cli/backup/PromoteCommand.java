@@ -9,7 +9,6 @@ import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
-import io.kestrel.cli.importing.RulesFile;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.Rule;
@@ -79,13 +78,8 @@ public final class PromoteCommand implements Runnable {
     @Nullable
     Long through;
 
-    @Option(
-            names = "--rules",
-            paramLabel = "FILE",
-            description =
-                    "Begin with exactly these rules, as 'kestrel rule list --json' prints them. Default: those that reached the replicas.")
-    @Nullable
-    Path rulesFile;
+    @Mixin
+    RulesChoice rulesChoice = new RulesChoice();
 
     @Mixin
     Output output = new Output();
@@ -101,12 +95,14 @@ public final class PromoteCommand implements Runnable {
     }
 
     private void promote() throws IOException {
-        List<Rule> rules = rulesFile == null ? List.of() : RulesFile.read(rulesFile);
+        List<Rule> rules = Objects.requireNonNullElse(rulesChoice.read(), List.of());
         try (Promotion promotion = Promotion.of(data)) {
             if (!rehearsal) requireStopped(promotion.replica().voters());
             if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
+            if (mayLoseRules()) promotion.showEveryBatchTo(RulesChoice::requireNoRuleIn);
             try (ObjectStore store = archive == null ? null : archive.open()) {
                 Archive source = store == null ? null : archiveIn(store);
+                if (!rehearsal && !revive && source != null && source.isReplaced()) throw givenUp();
                 if (source != null)
                     job.begin(
                             "checking the log, and fetching",
@@ -122,6 +118,10 @@ public final class PromoteCommand implements Runnable {
                     "The log in %s is damaged: %s. Promote another replica, or use 'kestrel restore'."
                             .formatted(data, damage.getMessage()));
         }
+    }
+
+    private boolean mayLoseRules() {
+        return !rehearsal && !rulesChoice.isMade();
     }
 
     private CommandFailure givenUp() {
@@ -193,8 +193,6 @@ public final class PromoteCommand implements Runnable {
                         .put("hash", head.hash().toString())
                         .put("newerFromArchive", newer)
                         .put("parent", parent.toString()));
-        if (!rehearsal && rulesFile == null)
-            output.note(
-                    "A change of rule just before the loss may be lost too. If there was one, run this again with --rules, before anything can be sold.");
+        if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
     }
 }

@@ -2,6 +2,7 @@ package io.kestrel.cli.backup;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.archive.Archive;
+import io.kestrel.archive.ArchiveException;
 import io.kestrel.archive.ArchiveReader;
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.archive.store.ObjectStore;
@@ -9,7 +10,6 @@ import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
-import io.kestrel.cli.importing.RulesFile;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
@@ -25,6 +25,7 @@ import io.kestrel.node.BackupRestorer;
 import io.kestrel.node.archive.IndexRestorer;
 import io.kestrel.node.importing.ImportedRules;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +54,7 @@ import picocli.CommandLine.Parameters;
         Examples:
           kestrel restore /backups/tickets --dir data      then 'kestrel up'
           kestrel restore s3://acme/tickets --dir data --until 2027-01-05T09:30:00Z
-          kestrel restore /backups/tickets --data /var/lib/kestrel --parent-dead
+          kestrel restore /backups/tickets --data /var/lib/kestrel --parent-dead --rules rules.jsonl
               on every voter; start them with the same --voters, and run 'kestrel init' once""")
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Runnable {
@@ -101,13 +102,8 @@ public final class RestoreCommand implements Runnable {
                     "Declare that the cluster that was backed up will never serve again, so that its readers may carry on. Leave it out of a rehearsal.")
     boolean parentDead;
 
-    @Option(
-            names = "--rules",
-            paramLabel = "FILE",
-            description =
-                    "Begin with exactly these rules, as 'kestrel rule list --json' prints them. Default: those of the backup.")
-    @Nullable
-    Path rulesFile;
+    @Mixin
+    RulesChoice rulesChoice = new RulesChoice();
 
     private @Nullable List<Rule> wantedRules;
     private boolean lacksAncestors;
@@ -128,7 +124,7 @@ public final class RestoreCommand implements Runnable {
             throw CommandFailure.invalid("Say where to restore to, with either --data or --dir.");
         if (through != null && through < 0) throw CommandFailure.invalid("--through must be 0 or more.");
         if (through != null && until != null) throw CommandFailure.invalid("Give either --through or --until.");
-        if (rulesFile != null) wantedRules = RulesFile.read(rulesFile);
+        wantedRules = rulesChoice.read();
         job.run(output, place, this::restore);
         if (lacksAncestors) {
             throw new CommandFailure(
@@ -141,22 +137,43 @@ public final class RestoreCommand implements Runnable {
 
     private void restore() throws IOException {
         try (ObjectStore store = place.open()) {
-            Filling filling = EarlierFormat.folderAt(place) instanceof Path backup
-                    ? fromEarlierFormat(backup)
-                    : fromArchive(Archive.open(store, TIMEOUT));
-            if (data != null) {
-                Restored restored = fillAll(List.of(data), filling);
-                report(
-                        restored,
-                        "Do the same on every other voter, start each with a --voters that names them all, and run 'kestrel init' once.");
+            if (EarlierFormat.folderAt(place) instanceof Path backup) {
+                restore(fromEarlierFormat(backup));
                 return;
             }
-            try (LocalCluster cluster = newCluster(Objects.requireNonNull(dir))) {
-                Restored restored =
-                        fillAll(cluster.nodes().stream().map(LocalNode::dataDir).toList(), filling);
-                cluster.save();
-                report(restored, "Start the new cluster with 'kestrel up --dir " + dir + "'.");
-            }
+            Archive archive = Archive.open(store, TIMEOUT);
+            restore(fromArchive(archive));
+            if (parentDead) markReplaced(archive);
+        }
+    }
+
+    private void markReplaced(Archive archive) {
+        try {
+            archive.markReplaced();
+        } catch (IOException | UncheckedIOException | ArchiveException failure) {
+            output.note(
+                    "The restore is whole, but could not be noted in %s: %s Empty the old read replicas' folders, so that none is promoted."
+                            .formatted(place, ArchiveException.explain(failure)));
+        }
+    }
+
+    private boolean mayLoseRules() {
+        return parentDead && !rulesChoice.isMade();
+    }
+
+    private void restore(Filling filling) throws IOException {
+        if (data != null) {
+            Restored restored = fillAll(List.of(data), filling);
+            report(
+                    restored,
+                    "Do the same on every other voter, start each with a --voters that names them all, and run 'kestrel init' once.");
+            return;
+        }
+        try (LocalCluster cluster = newCluster(Objects.requireNonNull(dir))) {
+            Restored restored =
+                    fillAll(cluster.nodes().stream().map(LocalNode::dataDir).toList(), filling);
+            cluster.save();
+            report(restored, "Start the new cluster with 'kestrel up --dir " + dir + "'.");
         }
     }
 
@@ -175,7 +192,8 @@ public final class RestoreCommand implements Runnable {
                         through, ArchiveReader.endOf(archive.log()).chain().position()));
         return (folder, point, consumer) -> {
             var index = new IndexRestorer(archive.indexes(), output::note);
-            point.read(archive.log(), consumer.andThen(index::add));
+            point.read(
+                    archive.log(), consumer.andThen(index::add), mayLoseRules() ? RulesChoice::requireNoRuleIn : null);
             job.again("fetching and checking the index of " + folder);
             return index.installIn(folder);
         };
@@ -230,6 +248,7 @@ public final class RestoreCommand implements Runnable {
                     RestorePoint point = first == null ? point() : new RestorePoint.Exactly(first.head());
                     var rules = new ImportedRules(List.of(), null);
                     long indexed = filling.fill(folder, point, batch -> {
+                        if (mayLoseRules()) RulesChoice.requireNoRuleIn(batch);
                         restorer.add(batch);
                         if (wantedRules != null) batch.forEachControlRecord(rules::apply);
                         job.passed(batch);
@@ -264,9 +283,7 @@ public final class RestoreCommand implements Runnable {
         if (!parentDead)
             output.note(
                     "Without --parent-dead this is a rehearsal: the cluster gets another id, and no client or reader of the old one follows it.");
-        else if (wantedRules == null)
-            output.note(
-                    "The rules are those of that moment. If any has changed since, restore with --rules, before anything can be sold.");
+        else if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
     }
 
     static String lastStampOf(ChainHead head) {

@@ -220,9 +220,13 @@ public final class Archiver implements AutoCloseable {
         // It may have vanished between the two listings, and a mark in the empty place would pass for the archive.
         if (marked == 0 && reached.index() > 0) reached = log.findEnd();
         if (presence.objectionTo(succession, reached, marked) instanceof String objection) throw vanished(objection);
-        if (reached.index() == 0 && marked == 0) store.allowANewBeginning();
-        // Not into an empty place, which would then pass for an archive.
-        else archive = succession.withLineage(known);
+        if (reached.index() == 0 && marked == 0) {
+            store.allowANewBeginning();
+        } else {
+            // Not into an empty place, which would then pass for an archive.
+            archive = succession.withLineage(known);
+            known.log().markFormat(consensus.writableFormat());
+        }
         return new Sighting(reached, new ArchiveEnd(log.lastListed(), marked));
     }
 

@@ -1,0 +1,174 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Rule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a restore or a promotion does for an operator who gives it no more than the earlier guides did. */
+class RestoreDefaultsTest extends PromotionFixture {
+    private static final Rule ONE_A_SEAT = Rule.onPrefix("one-a-seat", "seat:", 1, "SeatSold");
+
+    @Test
+    void aClusterWithRulesIsReplacedOnlyOnceItsOperatorHasSaidWhichHold() {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        committed(client().append(sale("A2", "ada")));
+        client().admin().setRule(ONE_A_SEAT);
+        backUpAndLoseTheCluster();
+
+        assertThat(restoring("--parent-dead").endedWith(ExitCode.INVALID).err()).contains("--rules", "--keep-rules");
+        restoring("--parent-dead", "--through", "1").endedWith(ExitCode.INVALID);
+        restoring("--parent-dead", "--keep-rules").succeeded();
+
+        start(ClusterOptions.in(dir.resolve("restored")).light());
+        assertThat(sellsTheSeatAgain()).isFalse();
+    }
+
+    @Test
+    void aFirstRuleThatIsNewerThanTheBackup() {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        kestrel("backup", backup()).succeeded();
+        client().admin().setRule(ONE_A_SEAT);
+        cluster.killAll();
+
+        restoring("--parent-dead").succeeded();
+
+        start(ClusterOptions.in(dir.resolve("restored")).light());
+        assumeFalse(sellsTheSeatAgain(), "expected failure: a restore from before the first rule serves without it");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatIsPromoted(boolean onlyTheArchiveHasARule) throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
+        committed(client().append(sale("A1", "ada")));
+        if (onlyTheArchiveHasARule) stopCurrent(cluster.node("r2"));
+        committed(client().append(sale("A2", "ada")));
+        client().admin().setRule(ONE_A_SEAT);
+        committed(client().append(sale("A3", "ada")));
+        loseTheRegion();
+        LocalCluster next = newRegion(1);
+        Path data = move(cluster.node("r2"), next.node("n1"));
+
+        CommandRun refused = onlyTheArchiveHasARule ? withArchive(data, "--through", "1") : promote(data, STOPPED);
+        assertThat(refused.endedWith(ExitCode.INVALID).err()).contains("--rules", "--keep-rules");
+        withArchive(data).endedWith(ExitCode.INVALID);
+        assertThat(data.resolve("restored")).doesNotExist();
+        withArchive(data, "--keep-rules").succeeded();
+
+        found(next);
+        assertThat(sellsTheSeatAgain()).isFalse();
+    }
+
+    @Test
+    void aFirstRuleThatReachedNoPromotedReplica() throws IOException {
+        start(options(1).replicas(1));
+        committed(client().append(sale("A1", "ada")));
+        stopCurrent(cluster.node("r2"));
+        client().admin().setRule(ONE_A_SEAT);
+        cluster.killAll();
+        LocalCluster next = newRegion(1);
+
+        promote(move(cluster.node("r2"), next.node("n1")), STOPPED).succeeded();
+
+        found(next);
+        assumeFalse(sellsTheSeatAgain(), "expected failure: a promotion from before the first rule serves without it");
+    }
+
+    @Test
+    void aReplicaThatHasNotRunSinceARestoreLearnsOfItFromTheOldArchive() {
+        start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
+        committed(client().append(sale("A1", "ada")));
+        committed(client().append(sale("A2", "mallory")));
+        loseTheRegion();
+        Path replica = cluster.node("r2").dataDir();
+        Folders.copy(replica, dir.resolve("before"));
+        Folders.copy(replica, dir.resolve("alone"));
+
+        restore(archiveFolder().toString(), "rehearsal", "--nodes", "1", "--through", "1");
+        withArchive(dir.resolve("before")).succeeded();
+        restore(archiveFolder().toString(), "real", "--nodes", "1", "--through", "1", "--parent-dead");
+
+        assertThat(withArchive(replica).endedWith(ExitCode.FAILED).err()).contains("had given up");
+        withArchive(replica, "--revive").succeeded();
+        assumeFalse(
+                promote(dir.resolve("alone"), STOPPED).exitCode() == ExitCode.OK,
+                "expected failure: with no archive, a replica that has not run since a restore is promoted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePreviousReleaseRestoresOnlyWhatItCanRead(boolean isTheArchive) throws IOException {
+        Path settings = Files.writeString(dir.resolve("voter.conf"), "max-entry-format = 4");
+        start(archivingTo(archiveFolder().toString(), options(1))
+                .customise(spec -> spec.plusArguments("--config", settings.toString())));
+        String place = isTheArchive ? archiveFolder().toString() : backup();
+        sellAndSave("A1");
+        byThePreviousRelease(place, "four");
+
+        cluster.stopAll();
+        Files.writeString(settings, "");
+        cluster.startAll();
+        await(
+                "the format to move",
+                () -> FormatFile.inspect(cluster.node("n1").dataDir(), EntryFormat.NEWEST)
+                                .format()
+                        > 4);
+        sellAndSave("A2");
+
+        assertThatThrownBy(() -> byThePreviousRelease(place, "five")).hasMessageContaining("entry-format-5");
+        assertThat(dir.resolve("five")).doesNotExist();
+        restore(place, "own", "--nodes", "1");
+    }
+
+    private void sellAndSave(String seat) {
+        committed(client().append(sale(seat, "ada")));
+        awaitArchived();
+        kestrel("backup", backup()).succeeded();
+    }
+
+    private void byThePreviousRelease(String place, String folder) throws IOException {
+        PreviousRelease.findOrBuild()
+                .kestrel("restore", place, "--data", dir.resolve(folder).toString());
+    }
+
+    private boolean sellsTheSeatAgain() {
+        return client().append(Append.of(Event.of("SeatSold", "seat:A1"))) instanceof AppendResult.Committed;
+    }
+
+    private void backUpAndLoseTheCluster() {
+        kestrel("backup", backup()).succeeded();
+        cluster.killAll();
+    }
+
+    private String backup() {
+        return dir.resolve("backup").toString();
+    }
+
+    private CommandRun restoring(String... options) {
+        List<String> command = new ArrayList<>(List.of(
+                "restore", backup(), "--dir", dir.resolve("restored").toString(), "--nodes", "1", "--base-port", "0"));
+        command.addAll(List.of(options));
+        return CommandRun.of(command.toArray(String[]::new));
+    }
+}
