@@ -1,28 +1,40 @@
-# HANG8. Some sick leaders keep their office (open)
+# HANG8. Sick leaders kept their office
 
 ## How it showed
 
-The roadmap admits it. With every resolving thread of the leader held by a test, it still led after a minute.
+- With every resolving thread of the leader held by a test, it still led after a minute.
+- A starved leader kept a huge append for six seconds, if another had stepped down over one. That was an expected failure.
+- `ShortTortureTest` (seed 130934803) had a leader whose calls were reset. It handed over only after 1.04 s, which left
+  a busy machine too little of the two seconds.
 
 ## Cause
 
-A leader times only the appends in its sequencer's inbox, and knows nothing of the other voters' speed.
+A leader timed only the appends in its sequencer's inbox. It could not tell an append that is slow anywhere from a
+sequencer that gets no core. And a follower took a call that had failed for one that might be slow, and waited a timeout.
 
 ## Fix
 
-None yet. The next try is to count work that waits for a resolving thread as waiting too, once none has begun a turn for
-a while.
+- Work that no resolving thread is free for counts as waiting, and each task that one takes as progress.
+- `SequencerShare` reads the sequencer's processor time. With less than half a core, the leader stays for a huge append
+  only once every fit voter has stalled in one. So where all are starved, the append still commits in the end.
+- Four failed probes in a row are a complaint, and probes are twice as frequent. In the simulation a successor leads
+  within 0.6 s. Refusals for 0.2 s unseat nobody.
+
+Measuring the followers with made-up work was weighed and dropped. An idle follower's speed says little of what it would
+do under the leader's load.
 
 ## Test
 
-Only the expected failure below.
+`UnfitLeaderTest.alsoWhenEveryThreadThatResolvesAppendsHangs`. In `SickLeaderScenariosTest`:
+`oneThatRefusesCallsHasASuccessorWithinOneTimeout`, `alsoIfThatSuspectWasStarvedInAHugeSaleToo` and
+`whereAllAreStarvedTheLastToTryAHugeSaleFinishesIt`. All were seen to fail without the fix.
+
+## Cost
+
+Each follower sends 66 kB of probes a second, not 33. Where every voter is starved, a huge append costs as many
+leaders as there are voters, not a majority of them.
 
 ## What is left
 
-`SickLeaderScenariosTest.alsoIfThatSuspectWasStarvedInAHugeSaleToo` stays an expected failure. It and
-`soDoesOneThatTakesEverySequencerLong` give the leader the same inputs, and one needs it gone after two seconds while
-the other needs it in office after five. So no rule on today's inputs passes both.
-
-The same input is missing for a leader on a slow machine, and for starved leaders that hand over to each other: how fast
-another voter would be. A thread's share of a core tells that of the leader, but an idle follower would have to be
-measured with made-up work. That was not tried.
+A leader whose core is slow but all its own looks like any other. So it keeps a huge append for up to six seconds, if
+another has stepped down over one. And one that makes progress at least every 0.9 s stays, however little that is.

@@ -44,6 +44,11 @@ record RunningNode(
     }
 
     @Override
+    public long sequencerCpuNanos() {
+        return listener.sequencerCpuNanos();
+    }
+
+    @Override
     public long appliedPosition() {
         return listener.appliedPosition();
     }

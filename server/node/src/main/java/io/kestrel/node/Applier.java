@@ -81,7 +81,12 @@ record Applier(
 
     @Override
     public long sequencingProgress() {
-        return appends.sequencingRounds();
+        return appends.sequencingProgress();
+    }
+
+    @Override
+    public long sequencerCpuNanos() {
+        return appends.sequencerCpuNanos();
     }
 
     @Override

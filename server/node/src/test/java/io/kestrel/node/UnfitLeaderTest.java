@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +102,25 @@ class UnfitLeaderTest {
 
         await(() -> !leader().equals(sick));
         reads.end(hung);
+        sellThrough(sick);
+    }
+
+    @Test
+    void alsoWhenEveryThreadThatResolvesAppendsHangs() {
+        KestrelNode sick = leader();
+        var cure = new CompletableFuture<Void>();
+        List<CompletableFuture<Void>> hung = new ArrayList<>();
+        try {
+            for (int client = 100; client < 400; client++)
+                hung.add(sick.workers()
+                        .resolves()
+                        .submit(Caller.within(client, Duration.ofMinutes(5)), cure::join, true));
+
+            await(() -> !leader().equals(sick));
+        } finally {
+            cure.complete(null);
+        }
+        hung.forEach(CompletableFuture::join);
         sellThrough(sick);
     }
 

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
  * by {@linkplain CoreTransport#probe probes}, and not by forwarded appends, which any client can make fail.
  */
 final class CallWatch {
+    /** Each is on a new connection. A call that fails is known to have failed, where a silent one may only be slow. */
+    private static final int FAILURES_FOR_A_COMPLAINT = 4;
+
     /** Repeated calls to one peer. */
     private final class Probing {
         final String peer;
         private final BiConsumer<String, Consumer<Boolean>> call;
         private boolean underWay;
         private boolean everAnswered;
+        private int failuresInARow;
         private long dueNanos = env.now();
 
         /** When the first call that has had no answer was sent. */
@@ -37,8 +41,9 @@ final class CallWatch {
                 underWay = false;
                 everAnswered |= answered;
                 if (answered) silentSinceNanos = null;
+                failuresInARow = answered ? 0 : failuresInARow + 1;
                 // One broken connection is no reason to complain, so there must be time for several tries.
-                dueNanos = env.now() + env.electionTimeoutNanos() / (answered ? 2 : 8);
+                dueNanos = env.now() + env.electionTimeoutNanos() / (answered ? 4 : 8);
             });
         }
 
@@ -47,7 +52,7 @@ final class CallWatch {
         }
 
         boolean isSilent() {
-            return silentNanos() > env.electionTimeoutNanos();
+            return failuresInARow >= FAILURES_FOR_A_COMPLAINT || silentNanos() > env.electionTimeoutNanos();
         }
     }
 

@@ -32,6 +32,9 @@ public interface CoreHost {
     /** Whether its sequencer is at work on an append so large that a slow machine needs seconds for it. */
     boolean isSequencingHugeAppend();
 
+    /** The processor time that its sequencer has had. */
+    long sequencerCpuNanos();
+
     /** Changes whenever events are applied. */
     long appliedPosition();
 

@@ -131,6 +131,11 @@ final class Followers {
         return majorityNeedsOne(HeartbeatResponse::stalledInHugeAppend);
     }
 
+    /** Whether some fit voter has not stalled in one. */
+    boolean anyIsUntriedWithAHugeAppend() {
+        return bestSuccessor(response -> !response.stalledInHugeAppend()) != null;
+    }
+
     private boolean majorityNeedsOne(Predicate<HeartbeatResponse> such) {
         Voters voters = env.raft().voters();
         return voters.all().stream().anyMatch(voter -> isFit(voter, such))

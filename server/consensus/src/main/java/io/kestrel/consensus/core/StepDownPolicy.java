@@ -34,6 +34,7 @@ final class StepDownPolicy {
     private final Fitness fitness;
     private final Followers followers;
     private final SlowLeaderDetector slowness;
+    private final SequencerShare share;
     private final StallTimer applying = new StallTimer();
     private final StallTimer sequencing = new StallTimer();
     private final StallTimer outdone = new StallTimer();
@@ -52,6 +53,7 @@ final class StepDownPolicy {
         this.fitness = fitness;
         this.followers = followers;
         this.slowness = slowness;
+        share = new SequencerShare(env);
         firstIndex = env.raft().lastIndex();
         electedNanos = env.now();
         pauseBeganNanos = electedNanos - pauseNanos;
@@ -85,10 +87,11 @@ final class StepDownPolicy {
         long inLog = applying.stalledNanos(!handingOver && env.raft().lastIndex() > applied, applied, env.now());
         long beforeLog = sequencing.stalledNanos(
                 !handingOver && env.node().hasAppendsWaiting(), env.node().sequencingProgress(), env.now());
+        boolean starved = share.isStarved();
         if (env.raft().hasOutsizeBatchInFlight()) outsizeNanos = env.now();
         if (isTooLong(fitness.pendingReadNanos()))
             return new Stall(false, "a read from its disk has not returned. Check the device");
-        if (!isTooLong(inLog) && (!isTooLong(beforeLog) || shouldFinishHugeAppend(beforeLog))) return null;
+        if (!isTooLong(inLog) && (!isTooLong(beforeLog) || shouldFinishHugeAppend(beforeLog, starved))) return null;
         // A batch that has committed can still hold up the sequencer, which waits for the index.
         long loadSinceNanos = env.now() - (beforeLog > inLog ? beforeLog + env.electionTimeoutNanos() : 0);
         return new Stall(
@@ -99,9 +102,10 @@ final class StepDownPolicy {
     /**
      * A successor would have to begin it anew, and others have stalled in such an append already. Their penalties do not
      * make a leader stay here, for they can run out before the append has been sent and resolved again. It stays for one
-     * such append only, or a client could keep a starved leader in office.
+     * such append only, or a client could keep a slow leader in office. And one that is starved stays only once all have tried.
      */
-    private boolean shouldFinishHugeAppend(long stalledNanos) {
+    private boolean shouldFinishHugeAppend(long stalledNanos, boolean starved) {
+        if (starved && followers.anyIsUntriedWithAHugeAppend()) return false;
         if (!env.node().isSequencingHugeAppend() || !followers.majorityNeedsOneThatStalledInHugeAppend()) return false;
         long round = env.node().sequencingProgress();
         if (excusedRound == null) excusedRound = round;

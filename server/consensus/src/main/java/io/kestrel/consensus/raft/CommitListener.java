@@ -83,6 +83,11 @@ public interface CommitListener {
         return false;
     }
 
+    /** The processor time that the sequencer has had. */
+    default long sequencerCpuNanos() {
+        return 0;
+    }
+
     /** The rules in force at the applied head, which is that one. It may wait some seconds for the index, and then throw. */
     default List<Rule> rulesAt(ChainHead head) {
         return List.of();

@@ -260,6 +260,11 @@ final class ScriptedWorld implements Replication, CoreTransport, CoreHost {
     }
 
     @Override
+    public long sequencerCpuNanos() {
+        return 0;
+    }
+
+    @Override
     public boolean isSequencingHugeAppend() {
         return false;
     }

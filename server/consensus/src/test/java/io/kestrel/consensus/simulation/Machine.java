@@ -61,6 +61,9 @@ final class Machine {
     /** That is because one sale is huge, and the machine is slow. */
     boolean sequencesHugeSale;
 
+    /** Its sequencer gets a tenth of a core. */
+    boolean starved;
+
     /** As with a wrong MTU: all that it sends arrives, except sales. */
     boolean dropsLargePackets;
 
@@ -142,6 +145,7 @@ final class Machine {
         cannotServe = false;
         sequencerStuck = false;
         sequencesHugeSale = false;
+        starved = false;
         dropsLargePackets = false;
         getsNoLargePackets = false;
         slowDiskNanos = 0;

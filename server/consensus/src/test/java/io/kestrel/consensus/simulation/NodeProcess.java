@@ -242,6 +242,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
     }
 
     @Override
+    public long sequencerCpuNanos() {
+        return machine.starved ? nanos() / 10 : nanos();
+    }
+
+    @Override
     public boolean isSequencingHugeAppend() {
         return machine.sequencesHugeSale;
     }

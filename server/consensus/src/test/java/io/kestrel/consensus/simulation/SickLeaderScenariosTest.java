@@ -1,7 +1,6 @@
 package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.core.Health;
 import java.util.List;
@@ -29,6 +28,32 @@ class SickLeaderScenariosTest {
 
         cluster.runFor(30_000);
         assertThat(cluster.checker.leaders()).hasSize(2);
+    }
+
+    /** A refusal needs no timeout, which leaves most of the two seconds to a busy machine. */
+    @Test
+    void oneThatRefusesCallsHasASuccessorWithinOneTimeout() {
+        Seeds.of(10).forEach(seed -> {
+            var some = SimulatedCluster.of(seed, 3);
+            some.runFor(1000 + 37 * (seed % 10));
+            Machine sick = some.leader();
+            sick.uncallable = true;
+            sick.refusesCalls = true;
+
+            some.await("a successor", 600, () -> some.others(sick).stream().anyMatch(Machine::leads));
+        });
+    }
+
+    @Test
+    void refusalsForAMomentUnseatNobody() {
+        for (int i = 0; i < 30; i++) {
+            leader.uncallable = true;
+            leader.refusesCalls = true;
+            cluster.runFor(200);
+            leader.cure();
+            cluster.runFor(310);
+        }
+        assertThat(cluster.checker.leaders()).containsExactly(leader.id);
     }
 
     @ParameterizedTest
@@ -209,17 +234,32 @@ class SickLeaderScenariosTest {
         assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(PROMISED_MILLIS);
     }
 
-    /** Expected to fail: until it has waited, this is the very case of {@link #soDoesOneThatTakesEverySequencerLong}. */
+    /** Only its share of a core tells this from {@link #soDoesOneThatTakesEverySequencerLong}. */
     @Test
     void alsoIfThatSuspectWasStarvedInAHugeSaleToo() {
-        leaderBesideASuspect(true);
+        leaderBesideASuspect(true).starved = true;
 
         giveTheLeaderAHugeSale(cluster);
 
-        long gapMillis = cluster.longestGapMillis(10_000);
-        assertThat(gapMillis).isLessThan(7000);
-        assumeTrue(
-                gapMillis < PROMISED_MILLIS, "expected failure: commits wait six seconds for a second starved leader");
+        assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(PROMISED_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void whereAllAreStarvedTheLastToTryAHugeSaleFinishesIt(int voters) {
+        var some = SimulatedCluster.of(1, voters);
+        for (int i = 1; i < voters; i++) {
+            Machine slow = giveTheLeaderAHugeSale(some);
+            slow.starved = true;
+            some.await("it to give way", 1200, () -> !slow.leads());
+            slow.cure();
+            some.runFor(15_000);
+        }
+
+        giveTheLeaderAHugeSale(some).starved = true;
+        some.runFor(5000);
+
+        assertThat(some.checker.leaders()).as(some::describe).hasSize(voters);
     }
 
     private Machine leaderBesideASuspect(boolean stalledInAHugeSale) {

@@ -218,15 +218,21 @@ public final class Appends implements AutoCloseable {
     }
 
     public boolean areWaitingToBeSequenced() {
-        return commitLoop.hasWaiting();
+        return commitLoop.hasWaiting() || workers.resolves().hasBacklog();
     }
 
     public boolean isSequencingHugeOne() {
         return commitLoop.isSequencingHugeAppend();
     }
 
-    public long sequencingRounds() {
-        return commitLoop.rounds();
+    public long sequencerCpuNanos() {
+        return commitLoop.cpuNanos();
+    }
+
+    /** Of the last step at which appends wait. Resolving more is no progress while the sequencer takes none. */
+    public long sequencingProgress() {
+        return commitLoop.rounds()
+                + (commitLoop.hasWaiting() ? 0 : workers.resolves().turns());
     }
 
     private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {

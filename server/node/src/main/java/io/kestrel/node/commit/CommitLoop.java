@@ -137,6 +137,10 @@ final class CommitLoop implements AutoCloseable {
         return inbox.hasWaiting();
     }
 
+    long cpuNanos() {
+        return loop.cpuNanos();
+    }
+
     boolean isSequencingHugeAppend() {
         return sequencingHugeAppend;
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public final class FairPool implements AutoCloseable {
     private final Supplier<DiskWait> diskWaitOfThisThread;
     private final SpareThreads spareThreads;
     private final LongWalks longWalks;
+    private final AtomicLong turns = new AtomicLong();
     private @Nullable Condition waking;
     private int wantedThreads;
     private int threads;
@@ -146,7 +148,13 @@ public final class FairPool implements AutoCloseable {
         task.caller().charge().release();
     }
 
-    private boolean hasBacklog() {
+    /** How many tasks its threads have taken. */
+    public long turns() {
+        return turns.get();
+    }
+
+    /** Whether work waits that no thread is free for. */
+    public boolean hasBacklog() {
         acquire();
         try {
             return runnable.size() > idleThreads;
@@ -207,6 +215,7 @@ public final class FairPool implements AutoCloseable {
                 if (client == null) return;
                 client.inTurn = false;
                 client.running++;
+                turns.incrementAndGet();
                 shed = isToBeShed(client);
                 task = client.tasks.removeFirst();
                 // A refusal does not use up the turn, or a client with a backlog would get nothing but refusals.

@@ -1,6 +1,7 @@
 package io.kestrel.node.work;
 
 import io.kestrel.log.io.Disk;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -49,6 +50,11 @@ public final class Loop implements AutoCloseable {
     public void wake() {
         signalled = true;
         LockSupport.unpark(thread);
+    }
+
+    /** The processor time that its thread has had. */
+    public long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }
 
     private void run() {
