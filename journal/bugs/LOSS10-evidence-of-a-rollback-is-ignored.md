@@ -38,20 +38,38 @@ An alarm for every cut after a reboot was weighed and dropped: each power cut un
 One more sync when a voter falls idle. Turning on an archive in a folder across a reboot of every machine needs
 [one step by hand](first-start-with-an-archive-waits.md).
 
+## The last milliseconds
+
+A client is answered before the mark of that commit is synced. A power cut just then, and a rollback of the majority,
+left a `kept` copy and no alarm. The returning disk holds the same bytes whether the power failed before the answer or
+after it, so this was first thought to need a third sync for every commit. But the cluster's log can tell instead.
+
+A leader that a trusted majority elected holds every commit, so whatever it replaces never committed. By rule 3, any
+other election needs the vote of every voter, at the default tolerance. So a commit is lost in silence only if the node
+of each right disk voted from an older one. Such a leader now names its electors in its first barrier. A node that has
+cut a suffix looks for that barrier once it has caught up (`UnsettledSuffix`). If it is named, by a leader whose log was
+behind the suffix, then that vote was not this disk's, and the copy is `lost`. A plain power cut raises no alarm, since
+the winner is behind nobody. No rule of voting changes.
+
+| Option, weighed by argument | Verdict |
+|---|---|
+| Sync the mark before each answer | Half as much again for every commit, and a follower's disk would still not know. |
+| Count the nodes that barriers call unsealed | Reboots in turn, within one term, look the same. |
+| Look for a barrier with another boot id than this process's | A restart between the vote and the cut raises a false alarm. |
+
+`RightDiskTest.ifItHasLostThatTooItKeepsACopyOfThemAndRaisesTheAlarm` was the expected failure, and `CutSuffixesTest`
+has the cases with no alarm. It costs about 30 bytes a voter in one barrier after a power cut. The alarm is false if a
+node ran on a snapshot during such an election, and then gets back a disk whose end never committed. It is missed if the
+first leader of the old disks dies between its first entry and its barrier, or runs `d09e3105`.
+
 ## What is left
 
-- A client is answered before the mark of that commit is synced. A power cut within those milliseconds, together with a
-  rollback of the majority, leaves a `kept` copy of the last batches and no alarm.
 - If a majority went back unnoticed and took appends, both forks have one history id. No node knew of the fork when it
   was made, so none could draw another.
 - A silent voter cannot be told from a dead one, so a repeated `--accept-loss` goes on without it.
 
-The first two are expected failures of `RightDiskTest`, and both need a silent rollback of a majority.
+The first is an expected failure of `RightDiskTest`, and needs a silent rollback of a majority.
 
 For the id, compare a power cut with a rollback of every disk to that same moment, after a reboot and with no archive.
 Every voter has the same bytes in both, so it can draw a new id in the second only by drawing one at every power cut.
 That would prevent no loss, and it would stop each reader whose checkpoint lies among the last commits. It was not built.
-
-For the alarm, the returning disk holds the same bytes whether the power failed just before the answer or just after it.
-Only a third sync, of the commit's mark before each answer, would make them differ. That buys an alarm for events of
-which a copy is kept anyway, at half as much again for every commit. It was not built.

@@ -56,6 +56,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster has gone on from snapshots, and a disk returns that holds the sales which they lack. */
@@ -67,7 +68,8 @@ class RightDiskTest {
     /** Which side's first election after the snapshots has the later term. */
     private enum Later {
         RIGHT_DISKS,
-        WRONG_DISKS
+        WRONG_DISKS,
+        NEITHER
     }
 
     private final Set<String> archiving = ConcurrentHashMap.newKeySet();
@@ -258,10 +260,11 @@ class RightDiskTest {
         assertHoldsEverySale("n1");
     }
 
-    /** It holds and hears what a voter does whose last entries were never committed, so Raft cuts them. */
-    @Test
-    void ifItHasLostThatTooItKeepsACopyOfThem() throws IOException {
-        sellAndRollBack(Later.WRONG_DISKS);
+    /** It holds and hears what a voter does whose last entries were never committed, so it cuts them. */
+    @ParameterizedTest
+    @EnumSource
+    void ifItHasLostThatTooItKeepsACopyOfThemAndRaisesTheAlarm(Later later) throws IOException {
+        sellAndRollBack(later);
         setCheckpointBack("n1");
         Files.delete(rightDisk("n1").resolve("log/synced"));
         SealDirectory.usual().removeSealsOf(rightDisk("n1"));
@@ -269,10 +272,8 @@ class RightDiskTest {
 
         assertThat(givesWayOnItsRightDisk("n1")).isTrue();
 
-        assertACopyHoldsEverySale(CutName.State.KEPT);
-        assumeTrue(
-                raisesTheAlarm("n1"),
-                "expected failure: commits that no disk knows to be commits are given up with no alarm");
+        await(() -> raisesTheAlarm("n1"));
+        assertACopyHoldsEverySale(CutName.State.LOST);
     }
 
     /** Expected to fail: every disk is as it would be after a power cut. */

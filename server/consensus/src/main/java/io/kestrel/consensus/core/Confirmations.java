@@ -1,6 +1,7 @@
 package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Standing;
 import java.util.HashSet;
@@ -12,12 +13,12 @@ import java.util.TreeMap;
 /** Rejoin rule 5, from the leader's side. A boot id is heard only after that boot, so its barrier is written after it. */
 final class Confirmations {
     private final Environment env;
-    private final long term;
+    private final Campaign<?> campaign;
     private final Set<Long> bootsWithBarrier = new HashSet<>();
 
-    Confirmations(Environment env, long term) {
+    Confirmations(Environment env, Campaign<?> campaign) {
         this.env = env;
-        this.term = term;
+        this.campaign = campaign;
     }
 
     /** @param processes the one last heard from at each node, this one's included */
@@ -28,9 +29,10 @@ final class Confirmations {
                         || bootsWithBarrier.contains(node.getValue().boot()));
         if (due.isEmpty()) return;
         Barrier barrier = env.rejoin().barrierFor(due);
+        if (bootsWithBarrier.isEmpty()) barrier = barrier.withUnprovenElectors(campaign.unprovenElectors());
         List<Long> boots = due.values().stream().map(Incarnation::boot).toList();
         bootsWithBarrier.addAll(boots);
-        env.raft().propose(term, barrier, result -> {
+        env.raft().propose(campaign.term(), barrier, result -> {
             if (!(result instanceof Completion.Succeeded)) boots.forEach(bootsWithBarrier::remove);
         });
     }

@@ -47,7 +47,7 @@ final class Leader {
         followers = new Followers(env, campaign, slowness);
         policy = new StepDownPolicy(env, fitness, followers, slowness, pauseNanos);
         roster = new StaleRosterDetector(env, campaign, followers);
-        confirmations = new Confirmations(env, term);
+        confirmations = new Confirmations(env, campaign);
         reads = new ReadIndexBatcher(onEnd -> proveLeadership(env.raft()::voters, onEnd));
         inTouchUntilNanos = env.now() + env.electionTimeoutNanos();
     }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * An entry that holds no events.
@@ -28,6 +29,8 @@ public record Barrier(
     /** JRaft has one type for all our entries. A batch begins with 16 bytes of its hash, and so never with these. */
     private static final byte[] MARK = "kestrel barrier1".getBytes(StandardCharsets.US_ASCII);
 
+    private static final String ELECTOR_NOTE = "unproven elector ";
+
     public Barrier(Set<Long> boots, List<String> unsealed, Map<String, String> addresses, int format) {
         this(boots, unsealed, addresses, format, Map.of());
     }
@@ -43,6 +46,17 @@ public record Barrier(
     /** The same, agreeing on at least this format. */
     public Barrier withFormat(int least) {
         return new Barrier(boots, unsealed, addresses, Math.max(format, least), notes);
+    }
+
+    /** The same, from a leader that had these {@linkplain Campaign#unprovenElectors unproven electors}. */
+    public Barrier withUnprovenElectors(List<String> electors) {
+        Map<String, String> all = new TreeMap<>(notes);
+        electors.forEach(elector -> all.put(ELECTOR_NOTE + elector, ""));
+        return new Barrier(boots, unsealed, addresses, format, all);
+    }
+
+    public boolean hasUnprovenElector(String node) {
+        return notes.containsKey(ELECTOR_NOTE + node);
     }
 
     public static boolean isOne(byte[] payload) {

@@ -55,6 +55,7 @@ public final class Campaign<R> {
     private Standing ownStanding;
     private long flushedThrough = NOTHING;
     private long settledThrough = NOTHING;
+    private List<String> unprovenElectors = List.of();
 
     /**
      * Must be made before the first request for a vote leaves.
@@ -96,6 +97,14 @@ public final class Campaign<R> {
         promise(peer, worth(peer, incarnation), VOTE);
         held.add(new Held<>(reply, VOTE, nowNanos));
         return release(voters);
+    }
+
+    /**
+     * Who elected this node, if too few of them were trusted to do so alone. Then it holds every commit only if no more
+     * disks are old than is tolerated.
+     */
+    public synchronized List<String> unprovenElectors() {
+        return unprovenElectors;
     }
 
     /** @param index the last entry acknowledged, which must be of this term: others commit nothing by being counted */
@@ -171,9 +180,18 @@ public final class Campaign<R> {
 
     private List<R> release(Voters voters) {
         for (Held<R> reply : held) {
-            if (reply.index > settledThrough && isSettled(reply.index, voters)) settledThrough = reply.index;
+            if (reply.index <= settledThrough || !isSettled(reply.index, voters)) continue;
+            settledThrough = reply.index;
+            if (reply.index == VOTE) noteElectors(voters);
         }
         return take(reply -> reply.index <= settledThrough);
+    }
+
+    private void noteElectors(Voters voters) {
+        if (quorum.reached(voters, node -> promisesOf(node).trustedThrough >= VOTE ? Standing.CONFIRMED : null)) return;
+        unprovenElectors = voters.all().stream()
+                .filter(node -> promised(node, VOTE) != null)
+                .toList();
     }
 
     private boolean isSettled(long index, Voters voters) {

@@ -20,6 +20,7 @@ final class CutCopier {
     private CutFile.@Nullable Writer writer;
     private long firstPosition;
     private long lastPosition;
+    private long lastTerm;
     private boolean skipped;
 
     CutCopier(SegmentLog log, Path folder) {
@@ -32,9 +33,10 @@ final class CutCopier {
      * Returns once the copy would survive a power loss. Null if the suffix holds no batch. Doing it again gives the same file.
      *
      * @param committedIndex the log is known to have been committed this far
+     * @param isReplaced whether the suffix gives way to other entries of the same history
      */
     @Nullable
-    CutName copyAfter(long afterIndex, long committedIndex) throws IOException {
+    CutName copyAfter(long afterIndex, long committedIndex, boolean isReplaced) throws IOException {
         // Such a log is cut for its damage, maybe early on, and nothing before the break proves what was committed.
         long broken = log.repair().brokenAtIndex();
         long lastIndex = broken == 0 ? log.lastIndex() : broken - 1;
@@ -51,8 +53,10 @@ final class CutCopier {
             if (writer == null) return null;
             if (skipped || broken != 0) writer.add(CutFile.GAP);
             writer.finish();
-            var state = namedIndex <= committed ? CutName.State.UNCHECKED : CutName.State.KEPT;
-            var name = new CutName(firstPosition, lastPosition, namedIndex, hash, state);
+            UnsettledSuffix unsettled =
+                    isReplaced && namedIndex > committed ? new UnsettledSuffix(afterIndex, lastTerm) : null;
+            var state = namedIndex <= committed || unsettled != null ? CutName.State.UNCHECKED : CutName.State.KEPT;
+            var name = new CutName(firstPosition, lastPosition, namedIndex, hash, unsettled, state);
             Disk.rename(draft, name.in(folder));
             Disk.syncOnce(() -> Disk.syncDirectory(folder));
             return name;
@@ -80,6 +84,7 @@ final class CutCopier {
             skipped = false;
             writer.add(entry.payload());
             lastPosition = batch.lastPosition();
+            lastTerm = entry.term();
             return batch.head();
         } catch (DamagedLogException _) {
             skipped = true;

@@ -17,12 +17,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index of the last batch that was known to be committed, or of the last of all if none was
  * @param hash that batch's
+ * @param unsettled what the check needs if none was known to be committed. It follows the hash, as in {@code HASH.88-3.unchecked}.
  */
-public record CutName(long firstPosition, long lastPosition, long index, String hash, State state) {
+public record CutName(
+        long firstPosition,
+        long lastPosition,
+        long index,
+        String hash,
+        @Nullable UnsettledSuffix unsettled,
+        State state) {
     /**
      * <pre>
-     * UNCHECKED -> KEPT     the log has caught up, and holds the same committed batches again
-     * UNCHECKED -> LOST     it has caught up, and does not
+     * UNCHECKED -> KEPT     the log has caught up, and holds the same batches again or shows that they never committed
+     * UNCHECKED -> LOST     it has caught up, and does neither
      * LOST      -> CLEARED  an operator has dealt with it
      * </pre>
      */
@@ -34,8 +41,8 @@ public record CutName(long firstPosition, long lastPosition, long index, String 
         CLEARED
     }
 
-    private static final Pattern NAME =
-            Pattern.compile("(\\d{1,18})-(\\d{1,18})\\.(\\d{1,18})\\.([0-9a-f]+)\\.(kept|unchecked|lost|cleared)");
+    private static final Pattern NAME = Pattern.compile(
+            "(\\d{1,18})-(\\d{1,18})\\.(\\d{1,18})\\.([0-9a-f]+)(?:\\.(\\d{1,18})-(\\d{1,18}))?\\.(kept|unchecked|lost|cleared)");
 
     public static Path folderIn(Path dataFolder) {
         return dataFolder.resolve("cut");
@@ -50,7 +57,10 @@ public record CutName(long firstPosition, long lastPosition, long index, String 
                 Long.parseLong(name.group(2)),
                 Long.parseLong(name.group(3)),
                 name.group(4),
-                State.valueOf(name.group(5).toUpperCase(Locale.ROOT)));
+                name.group(5) == null
+                        ? null
+                        : new UnsettledSuffix(Long.parseLong(name.group(5)), Long.parseLong(name.group(6))),
+                State.valueOf(name.group(7).toUpperCase(Locale.ROOT)));
     }
 
     /** By their first position. */
@@ -65,12 +75,17 @@ public record CutName(long firstPosition, long lastPosition, long index, String 
 
     public Path in(Path folder) {
         return folder.resolve(firstPosition + "-" + lastPosition + "." + index + "." + hash + "."
+                + (unsettled == null ? "" : unsettled.afterIndex() + "-" + unsettled.lastTerm() + ".")
                 + state.name().toLowerCase(Locale.ROOT));
     }
 
     /** Renames the file for good, and returns where it now is. */
     public Path moveTo(State next, Path folder) throws IOException {
-        Path moved = new CutName(firstPosition, lastPosition, index, hash, next).in(folder);
+        return moveTo(null, next, folder);
+    }
+
+    Path moveTo(@Nullable UnsettledSuffix suffix, State next, Path folder) throws IOException {
+        Path moved = new CutName(firstPosition, lastPosition, index, hash, suffix, next).in(folder);
         Disk.rename(in(folder), moved);
         Disk.syncOnce(() -> Disk.syncDirectory(Objects.requireNonNull(moved.getParent())));
         return moved;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's folder {@code cut}. A disk that holds sales which a rolled-back majority has lost looks like one with a stale suffix, and
- * gives way like it. So the suffix is copied first, and if it was known to be committed, the status says so until an operator has
+ * gives way like it. So the suffix is copied first, and unless it is shown never to have committed, the status says so until an operator has
  * dealt with it.
  */
 public final class CutSuffixes implements AutoCloseable {
@@ -30,14 +30,16 @@ public final class CutSuffixes implements AutoCloseable {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
     private final Path folder;
+    private final String node;
     private final SegmentLog log;
     private final Consumer<Throwable> onFatal;
     private volatile List<CutName> names = List.of();
     private volatile boolean closed;
     private @Nullable Loop loop;
 
-    public CutSuffixes(Path dataFolder, SegmentLog log, Consumer<Throwable> onFatal) {
+    public CutSuffixes(Path dataFolder, String node, SegmentLog log, Consumer<Throwable> onFatal) {
         this.folder = CutName.folderIn(dataFolder.toAbsolutePath());
+        this.node = node;
         this.log = log;
         this.onFatal = onFatal;
     }
@@ -48,7 +50,12 @@ public final class CutSuffixes implements AutoCloseable {
      * @param committedIndex this node knows its log to have been committed so far
      */
     public void keepAfter(long index, long committedIndex) {
-        for (boolean first = true; !copyAfter(index, committedIndex); first = false) awaitRoom(first);
+        for (boolean first = true; !copyAfter(index, committedIndex, true); first = false) awaitRoom(first);
+    }
+
+    /** The same, for what a new history leaves out on an operator's word. */
+    public void keepBeyondFork(long index) {
+        for (boolean first = true; !copyAfter(index, 0, false); first = false) awaitRoom(first);
     }
 
     /**
@@ -58,17 +65,32 @@ public final class CutSuffixes implements AutoCloseable {
      * @param beforeDropping runs before the log loses a piece
      */
     public void moveAfter(long index, long committedIndex, Runnable beforeDropping) {
-        for (boolean first = true; !copyAfter(index, committedIndex); ) {
+        if (isIntact()) noteForkAfter(index);
+        for (boolean first = true; !copyAfter(index, committedIndex, isIntact()); ) {
             if (moveAPieceAfter(index, committedIndex, beforeDropping)) continue;
             awaitRoom(first);
             first = false;
         }
     }
 
+    /** Where both sides of a fork began with the same term, Raft has cut too little. */
+    private void noteForkAfter(long index) {
+        try {
+            for (CutName name : CutName.allIn(folder)) {
+                if (name.state() == State.UNCHECKED
+                        && name.unsettled() instanceof UnsettledSuffix suffix
+                        && suffix.afterIndex() > index)
+                    name.moveTo(new UnsettledSuffix(index, suffix.lastTerm()), State.UNCHECKED, folder);
+            }
+        } catch (IOException e) {
+            if (!Disk.isFull(e)) throw new UncheckedIOException("cannot write in " + folder, e);
+        }
+    }
+
     private boolean moveAPieceAfter(long index, long committedIndex, Runnable beforeDropping) {
         for (long entries = (log.lastIndex() - index) / 2; entries > 0 && isIntact(); entries /= 2) {
             long after = log.lastIndex() - entries;
-            if (!copyAfter(after, committedIndex) || !isIntact()) continue;
+            if (!copyAfter(after, committedIndex, true) || !isIntact()) continue;
             beforeDropping.run();
             log.giveUpAfter(after);
             return true;
@@ -88,9 +110,9 @@ public final class CutSuffixes implements AutoCloseable {
     }
 
     /** False if the disk has no room for it. */
-    private boolean copyAfter(long index, long committedIndex) {
+    private boolean copyAfter(long index, long committedIndex, boolean isReplaced) {
         try {
-            if (new CutCopier(log, folder).copyAfter(index, committedIndex) instanceof CutName name)
+            if (new CutCopier(log, folder).copyAfter(index, committedIndex, isReplaced) instanceof CutName name)
                 LOG.warn(
                         "This node's log is cut after entry {}. It held {}, and {} has a copy.",
                         index,
@@ -152,12 +174,14 @@ public final class CutSuffixes implements AutoCloseable {
     private void check(CutName name) throws IOException {
         boolean isBack = name.index() <= log.lastIndex()
                 && log.chainAt(name.index()).hash().toString().equals(name.hash());
-        Path moved = name.moveTo(isBack ? State.KEPT : State.LOST, folder);
-        if (!isBack && CutName.of(moved) instanceof CutName lost) LOG.error("{}", alarm(lost));
+        boolean isLost = !isBack
+                && (!(name.unsettled() instanceof UnsettledSuffix suffix) || suffix.mayHaveCommitted(log, node));
+        Path moved = name.moveTo(isLost ? State.LOST : State.KEPT, folder);
+        if (isLost && CutName.of(moved) instanceof CutName lost) LOG.error("{}", alarm(lost));
     }
 
     private String alarm(CutName name) {
-        return ("This node held committed entries that the cluster has lost, among %s. Clients may have been told of them. "
+        return ("This node held possibly committed entries that the cluster has lost, among %s. Clients may have been told of them. "
                         + "Read them with `kestrel salvage %s`, and end this alarm by adding --clear. See docs/salvage.md.")
                 .formatted(name.contents(), name.in(folder));
     }

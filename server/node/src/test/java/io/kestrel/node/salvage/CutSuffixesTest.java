@@ -3,6 +3,7 @@ package io.kestrel.node.salvage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.disks.DiskHealth;
 import io.kestrel.disks.FaultyDisk;
 import io.kestrel.log.SegmentLog;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log holds a barrier, the sales of A1 to A3, and another barrier. It is cut after A1. */
 class CutSuffixesTest {
@@ -58,7 +61,7 @@ class CutSuffixesTest {
         logFolder = root.resolve("log");
         log = SegmentLog.open(logFolder, LogOptions.tiny());
         cuts = new CutSuffixes(
-                new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(data), log, Assertions::fail);
+                new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(data), "n1", log, Assertions::fail);
         addAnEntryWithoutABatch();
         sell("A1", "A2", "A3");
         addAnEntryWithoutABatch();
@@ -83,6 +86,44 @@ class CutSuffixesTest {
 
         assertThat(settled().state()).isEqualTo(State.KEPT);
         assertThat(seatsInTheCopy()).containsExactly("A2", "A3");
+    }
+
+    /** In the same term, both sides of the fork have elected a leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void unlessItsNodeHelpedUnprovenDisksToElectALeaderThatLackedIt(int term) throws IOException {
+        cut(KEPT_INDEX);
+        elect(term, "n1", "n2", "n3");
+
+        assertThat(settled().state()).isEqualTo(State.LOST);
+    }
+
+    @Test
+    void alsoIfHealingFindsThatTheForkBeganBeforeTheCut() throws IOException {
+        cuts.keepAfter(KEPT_INDEX + 1, 0);
+        log.truncateAfter(1);
+        cuts.moveAfter(1, 0, () -> {});
+        elect(1, "n1", "n2", "n3");
+
+        assertThat(settled().state()).isEqualTo(State.LOST);
+    }
+
+    /** The leader's power failed first, and the others held an election in the moment that they had left. */
+    @Test
+    void aPowerCutAloneRaisesNoAlarm() throws IOException {
+        cut(KEPT_INDEX);
+        elect(2);
+        elect(3, "n1", "n2", "n3");
+
+        assertThat(settled().state()).isEqualTo(State.KEPT);
+    }
+
+    @Test
+    void norDoesAnElectionWithoutItWhereNoOldDiskIsExpected() throws IOException {
+        cut(KEPT_INDEX);
+        elect(2, "n2", "n3");
+
+        assertThat(settled().state()).isEqualTo(State.KEPT);
     }
 
     @Test
@@ -245,6 +286,13 @@ class CutSuffixesTest {
                                 batch.event(batch.firstPosition()).event().tags())))
                 .isEmpty();
         return seats;
+    }
+
+    private void elect(long term, String... unprovenElectors) {
+        Barrier first = Barrier.noting("any", "").withUnprovenElectors(List.of(unprovenElectors));
+        log.append(List.of(
+                new LogEntry(log.lastIndex() + 1, term, LogEntry.Kind.NO_OP, new byte[0]),
+                new LogEntry(log.lastIndex() + 2, term, LogEntry.Kind.BARRIER, first.toBytes())));
     }
 
     private void addAnEntryWithoutABatch() {

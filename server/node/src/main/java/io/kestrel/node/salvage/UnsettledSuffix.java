@@ -1,0 +1,38 @@
+package io.kestrel.node.salvage;
+
+import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.LargeEntryLock;
+
+/**
+ * A suffix that was cut, of which its node knew no batch to be committed. A power cut can make it forget that, so the log
+ * that took its place must tell.
+ *
+ * <p>A leader that a trusted majority elected holds every commit, so what it lacks never was one. Any other names its
+ * electors in its first barrier. A disk votes for no log that is behind its own. So if such a leader was behind this suffix
+ * and had this node's vote, the node ran on an older disk, and nothing shows that the other electors did not.
+ *
+ * @param afterIndex the last entry that was kept
+ * @param lastTerm of its last batch
+ */
+public record UnsettledSuffix(long afterIndex, long lastTerm) {
+    /** Only entries that were in flight can lie between the cut and that barrier. */
+    private static final int MOST_ENTRIES_BETWEEN = 4096;
+
+    /** @param log it has caught up with the cluster's */
+    boolean mayHaveCommitted(SegmentLog log, String node) {
+        long end = Math.min(log.lastIndex(), afterIndex + MOST_ENTRIES_BETWEEN);
+        long termBefore = 0;
+        for (long index = Math.max(afterIndex, log.start().index()) + 1; index <= end; index++) {
+            long term = log.termAt(index);
+            // From here on, every leader was elected with a log that is ahead of the suffix.
+            if (term > termBefore && termBefore > lastTerm) return false;
+            termBefore = term;
+            if (log.entry(index, LargeEntryLock.SMALL_ENTRY_BYTES) instanceof LogEntry entry
+                    && entry.kind() == LogEntry.Kind.BARRIER
+                    && Barrier.parse(entry.payload()).hasUnprovenElector(node)) return true;
+        }
+        return false;
+    }
+}
