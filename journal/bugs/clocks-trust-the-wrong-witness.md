@@ -34,7 +34,8 @@ median. A witness needs a majority of clocks that showed its time, and ceases to
 If most voters boot far behind, elect a leader, and are then corrected, the part of the step beyond the log's time needs
 `confirm-clock`.
 
-## What is left
+## A restart in between
 
-A voter that boots slow, restarts its process, and is then corrected, all before another voter starts, still sets the
-others back, with the alarm.
+A voter that boots slow, restarts its process, and is then corrected, all before another voter starts, still set the
+others back, since any note passed for a time that was borne out. The note now says whether it was. The second case of
+`ClockStepDuringRebootTest.oneThatBootsSlowAndIsCorrectedBeforeTheOthersStartSetsNobodyBack` was seen to fail without that.

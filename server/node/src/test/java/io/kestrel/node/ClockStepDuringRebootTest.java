@@ -5,6 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.log.io.CheckedFile;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.FollowUp;
+import io.kestrel.model.Group;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Selection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,13 +52,88 @@ class ClockStepDuringRebootTest {
     }
 
     @Test
-    void oneThatBootsSlowAndIsCorrectedBeforeTheOthersStartSetsNobodyBack() throws IOException {
+    void alsoIfTheyRestartAgainBeforeTheyHearIt() {
+        try (var nodes = new WholeNodes(directory)) {
+            rebootAnHourAhead(nodes, List.of("n1", "n2"), () -> nodes.stop("n3"));
+            List.of("n1", "n2").forEach(nodes::stop);
+
+            List.of("n3", "n1", "n2").forEach(nodes::start);
+
+            await(() ->
+                    String.valueOf(nodes.status("n1").details().get("warnings")).contains("confirm-clock"));
+            assertThat(isASaleOnTime(nodes)).isTrue();
+        }
+    }
+
+    @Test
+    void timeThatNoMachineMeasuredDoesNotCountTowardsAHoldUnderAnyLaterLeader() {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            hold(nodes, "seat:A1", Duration.ofMinutes(30));
+            WholeNodes.VOTERS.forEach(nodes::stop);
+            for (String id : WholeNodes.VOTERS) {
+                nodes.clockErrors.put(id, Duration.ofHours(1));
+                startAfterAReboot(nodes, id);
+            }
+
+            hold(nodes, "seat:A2", Duration.ofMillis(1));
+            await(() -> released(nodes).contains("seat:A2"));
+            WholeNodes.VOTERS.forEach(nodes::stop);
+            WholeNodes.VOTERS.forEach(nodes::start);
+            hold(nodes, "seat:A3", Duration.ofMillis(1));
+            await(() -> released(nodes).contains("seat:A3"));
+
+            assertThat(released(nodes)).doesNotContain("seat:A1");
+            WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, Duration.ofMinutes(95)));
+            await(() -> {
+                nodes.node("n3")
+                        .administration()
+                        .confirmClock()
+                        .exceptionally(_ -> null)
+                        .join();
+                return released(nodes).contains("seat:A1");
+            });
+        }
+    }
+
+    private static void hold(WholeNodes nodes, String seat, Duration time) {
+        Group hold = Group.of(Append.of(Event.of("Held", seat))
+                .followedBy(FollowUp.after(time, Event.of("Released", seat)))
+                .withKey(seat));
+        await(() -> nodes.node("n3")
+                        .store()
+                        .append(hold, ScriptedNode.caller())
+                        .join()
+                        .getFirst()
+                instanceof AppendResult.Committed);
+    }
+
+    private static List<String> released(WholeNodes nodes) {
+        return nodes.node("n3")
+                .store()
+                .read(new Read(List.of(Selection.events(Query.ALL)), Consistency.ANY), ScriptedNode.caller())
+                .thenApply(result -> result.first().events().stream()
+                        .filter(stored -> stored.event().type().equals("Released"))
+                        .flatMap(stored -> stored.event().tags().stream())
+                        .toList())
+                .exceptionally(_ -> List.of())
+                .join();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatBootsSlowAndIsCorrectedBeforeTheOthersStartSetsNobodyBack(boolean itsProcessRestarts)
+            throws IOException {
         try (var nodes = new WholeNodes(directory)) {
             nodes.found();
             WholeNodes.VOTERS.forEach(nodes::stop);
             for (String id : WholeNodes.VOTERS) Files.delete(nodes.disk(id).resolve("clock"));
             nodes.clockErrors.put("n3", Duration.ofHours(-1));
             nodes.start("n3");
+            if (itsProcessRestarts) {
+                nodes.stop("n3");
+                nodes.start("n3");
+            }
             nodes.clockErrors.clear();
             Instant corrected = Instant.now();
 
@@ -88,16 +172,15 @@ class ClockStepDuringRebootTest {
             rebootAnHourAhead(nodes, WholeNodes.VOTERS, () -> {});
 
             Assumptions.assumeTrue(
-                    isASaleOnTime(nodes), "expected failure: a step while every machine is down is believed");
+                    isASaleOnTime(nodes),
+                    "expected failure: timestamps and deadlines follow a step that came while every machine was down");
         }
     }
 
     private static void rebootAnHourAhead(WholeNodes nodes, List<String> ids, Runnable meanwhile) {
         nodes.found();
         nodes.sellThrough("n3", "seat:A1");
-        var note = new CheckedFile(nodes.disk("n3").resolve("clock"), 1);
-        // Its last byte says that the others' clocks agree.
-        await(() -> note.read().filter(bytes -> bytes[bytes.length - 1] != 0).isPresent());
+        await(() -> ClockNote.in(nodes.disk("n3")).agreed());
         ids.forEach(nodes::stop);
         meanwhile.run();
         for (String id : ids) {

@@ -3,10 +3,8 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.io.CheckedFile;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,8 +100,7 @@ class RestartDuringClockStepTest {
     }
 
     private boolean notesAStep(String id) {
-        byte[] note = new CheckedFile(nodes.disk(id).resolve("clock"), 1).read().orElseThrow();
-        return ByteBuffer.wrap(note).getLong(note.length - 1 - Long.BYTES) > 0;
+        return ClockNote.in(nodes.disk(id)).heldBackMillis() > 0;
     }
 
     private void restartN1WhileN2IsPaused() throws IOException {

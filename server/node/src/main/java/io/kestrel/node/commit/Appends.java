@@ -106,7 +106,7 @@ public final class Appends implements AutoCloseable {
         this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
 
         this.followUps = new FollowUpTimer(
-                new FollowUpTools(state, memory, crossCheck, workers),
+                new FollowUpTools(state, memory, crossCheck, workers, clock::outages),
                 new LargerLeaderSearch(consensus, network.self().id()),
                 this::followUpStep,
                 writableFormat,

@@ -7,9 +7,13 @@ import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.MachineBoot;
+import io.kestrel.node.followup.Outages;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,27 +23,45 @@ final class ClockFile {
     private static final Logger LOG = LoggerFactory.getLogger(ClockFile.class);
     private static final int FILE_VERSION = 1;
 
-    /** The file is written again once it is off by this much, so never while the clock is sound. */
+    /** For {@link #measuredUntil}: this machine has been up since the cluster last ran. */
+    static final long NOW = Long.MAX_VALUE;
+
+    /** For {@link #measuredUntil}: this folder has no note from a running cluster. */
+    static final long NEVER = 0;
+
+    /** So an outage is taken for at most this much longer than it was. */
+    private static final long RENEWED_AFTER_MILLIS = SteadyClock.LARGE_STEP_MILLIS / 2;
+
+    /** The file is written sooner once it is off by this much. */
     private static final long TOLERANCE_MILLIS = SteadyClock.LARGE_STEP_MILLIS / 6;
 
     /**
      * @param reading what it holds back is negative after a step back
      * @param agreed whether most voters' clocks last showed this one's time
+     * @param holdsStepsBack false while nothing has borne its time out
      */
-    private record Note(MachineBoot boot, SteadyClock.Reading reading, boolean agreed) {
+    private record Note(
+            MachineBoot boot,
+            SteadyClock.Reading reading,
+            boolean agreed,
+            boolean holdsStepsBack,
+            long measuredUntil,
+            Outages outages) {
         /** What the steady clock would say at a later moment of the same boot. */
         long millisAt(MachineBoot now) {
             return reading.millis() + now.uptimeMillis() - boot.uptimeMillis();
         }
 
         byte[] toBytes() {
-            return new Encoder()
+            Encoder out = new Encoder()
                     .text(boot.id())
                     .number(boot.uptimeMillis())
                     .number(reading.millis())
                     .number(reading.heldBackMillis())
                     .flag(agreed)
-                    .toBytes();
+                    .flag(holdsStepsBack)
+                    .number(measuredUntil);
+            return outages.writeTo(out).toBytes();
         }
 
         static @Nullable Note parse(byte[] bytes) {
@@ -48,7 +70,10 @@ final class ClockFile {
                 var note = new Note(
                         new MachineBoot(in.text(), in.number()),
                         new SteadyClock.Reading(in.number(), in.number()),
-                        in.hasMore() && in.flag());
+                        in.hasMore() && in.flag(),
+                        !in.hasMore() || in.flag(),
+                        in.hasMore() ? in.number() : NOW,
+                        in.hasMore() ? Outages.readFrom(in) : Outages.NONE);
                 return in.hasMore() ? null : note;
             } catch (MalformedException _) {
                 return null;
@@ -61,6 +86,8 @@ final class ClockFile {
     private final Supplier<MachineBoot> machine;
     private @Nullable Note saved;
     private volatile boolean agreed;
+    private volatile long measuredUntil = NEVER;
+    private final AtomicReference<Outages> outages = new AtomicReference<>(Outages.NONE);
 
     ClockFile(Path dataFolder, SteadyClock clock, Supplier<MachineBoot> machine) {
         this.file = new CheckedFile(dataFolder.resolve("clock"), FILE_VERSION);
@@ -68,12 +95,8 @@ final class ClockFile {
         this.machine = machine;
     }
 
-    /**
-     * Holds back a step that the last process held back, or that has come since it ended.
-     *
-     * @return whether the machine has rebooted since, so that nothing here has measured the outage
-     */
-    synchronized boolean restore() {
+    /** Holds back a step that the last process held back, or that has come since it ended. */
+    synchronized void restore() {
         try {
             saved = file.readIfShaped(bytes -> Note.parse(bytes) != null)
                     .map(Note::parse)
@@ -82,17 +105,19 @@ final class ClockFile {
             LOG.warn("{} is damaged, so only the other voters can tell this one of a step of the clocks.", file);
             file.discardDamaged();
         }
-        if (!(saved instanceof Note note)) return false;
+        if (!(saved instanceof Note note)) return;
+        outages.set(note.outages);
         MachineBoot now = machine.get();
         if (now.continues(note.boot)) {
             agreed = note.agreed;
-            clock.resumeAt(note.millisAt(now) - Math.min(0, note.reading.heldBackMillis()));
-            return false;
+            measuredUntil = note.measuredUntil;
+            if (note.holdsStepsBack) clock.resumeAt(note.millisAt(now) - Math.min(0, note.reading.heldBackMillis()));
+            return;
         }
+        measuredUntil = note.measuredUntil == NOW ? note.reading.millis() : note.measuredUntil;
         // Unless that would take time back, the clock may be as wrong as it was.
         long withoutTheStep = clock.read().millis() - note.reading.heldBackMillis();
         if (withoutTheStep >= note.reading.millis()) clock.holdBackTo(withoutTheStep);
-        return true;
     }
 
     /** Blocks. It writes if there is news, or the file has been damaged. False if a full disk puts that off until the next call. */
@@ -101,7 +126,10 @@ final class ClockFile {
         var now = new Note(
                 machine.get(),
                 new SteadyClock.Reading(read.millis(), read.heldBackMillis() - clock.setBackMillis()),
-                agreed);
+                agreed,
+                clock.holdsStepsBack(),
+                measuredUntil,
+                outages());
         try {
             if (saved instanceof Note last && stillHolds(last, now)) {
                 file.mend().ifPresent(LOG::warn);
@@ -126,8 +154,27 @@ final class ClockFile {
         return agreed;
     }
 
+    /** Up to when this machine has measured the cluster's time: {@link #NOW}, {@link #NEVER}, or when it went down. */
+    long measuredUntil() {
+        return measuredUntil;
+    }
+
+    void onMeasuring() {
+        measuredUntil = NOW;
+    }
+
+    Outages outages() {
+        return Objects.requireNonNull(outages.get());
+    }
+
+    void changeOutages(UnaryOperator<Outages> change) {
+        outages.updateAndGet(change);
+    }
+
     private static boolean stillHolds(Note last, Note now) {
-        if (now.agreed != last.agreed) return false;
+        if (now.agreed != last.agreed || now.holdsStepsBack != last.holdsStepsBack) return false;
+        if (now.measuredUntil != last.measuredUntil || !now.outages.equals(last.outages)) return false;
+        if (now.reading.millis() - last.reading.millis() > RENEWED_AFTER_MILLIS) return false;
         if (Math.abs(now.reading.heldBackMillis() - last.reading.heldBackMillis()) > TOLERANCE_MILLIS) return false;
         // Only against a recent note can the next boot tell that the clock has been corrected.
         if (now.reading.heldBackMillis() > 0 && now.reading.millis() - last.reading.millis() > TOLERANCE_MILLIS)

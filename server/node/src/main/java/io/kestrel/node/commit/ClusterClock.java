@@ -8,6 +8,7 @@ import io.kestrel.log.io.MachineBoot;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.followup.Outages;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
@@ -22,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,8 +68,12 @@ public final class ClusterClock implements AutoCloseable {
     /** From a reboot until it has heard the others. Its clock may have stepped unseen, so it yields to any voter's that has run on. */
     private volatile boolean isUnmeasured;
 
+    /** The latest time up to which another voter's machine is known to have been up. */
+    private final AtomicLong measuredElsewhereUntil = new AtomicLong(ClockFile.NEVER);
+
+    private volatile boolean knowsTheOutages;
     private volatile boolean wasOutvoted;
-    private int roundsSinceConfirmed;
+    private long roundsSinceConfirmed;
     private volatile boolean compared;
     private boolean hasLoggedStep;
     private boolean wasConfirmed;
@@ -95,7 +102,8 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Only for a voter. */
     public void start() {
-        isUnmeasured = file.restore();
+        file.restore();
+        isUnmeasured = file.measuredUntil() != ClockFile.NOW && file.measuredUntil() != ClockFile.NEVER;
         file.save();
         network.serve(
                 PeerServices.CLOCK,
@@ -110,12 +118,13 @@ public final class ClusterClock implements AutoCloseable {
         // First, since the clock is held back before this ends.
         boolean unmeasured = isUnmeasured;
         SteadyClock.Reading now = own.read();
-        return new Encoder()
+        Encoder out = new Encoder()
                 .number(now.millis())
                 .number(now.heldBackMillis())
                 .flag(unmeasured)
                 .flag(isReliable())
-                .toBytes();
+                .number(knowsTheOutages ? ClockFile.NOW : file.measuredUntil());
+        return file.outages().writeTo(out).toBytes();
     }
 
     /** Whether this clock has run on since the other voters' last agreed with it. */
@@ -143,6 +152,12 @@ public final class ClusterClock implements AutoCloseable {
     /** A clock is most often wrong just after a boot, so nothing is stamped before this holds. */
     boolean hasBeenCompared() {
         return compared;
+    }
+
+    /** Null until it is known whether this process began after one. */
+    @Nullable
+    Outages outages() {
+        return knowsTheOutages ? file.outages() : null;
     }
 
     long millis() {
@@ -218,13 +233,30 @@ public final class ClusterClock implements AutoCloseable {
     }
 
     private void reviewStanding(int others) {
-        if (isUnmeasured && (unheard.isEmpty() || ++roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS)) isUnmeasured = false;
+        if (unheard.isEmpty() || roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS) isUnmeasured = false;
+        if (knowsTheOutages && !isUnmeasured) file.onMeasuring();
         if (2 * readings.countNear(own.read().millis(), System.nanoTime()) >= others) {
             file.setAgreed(true);
         } else if (isOutvoted()) {
             wasOutvoted = true;
             file.setAgreed(false);
         }
+    }
+
+    /** Any majority has a voter that was up when the cluster last ran. From here on, a step is held back. */
+    private void reviewOutages(int others) {
+        long nowMillis = Math.max(millis(), applied.head().timestampMillis());
+        if (!knowsTheOutages && (2 * readings.count() >= others || roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS)) {
+            long until = Math.max(file.measuredUntil(), measuredElsewhereUntil.get());
+            if (until != ClockFile.NEVER && until < nowMillis - SteadyClock.LARGE_STEP_MILLIS) {
+                LOG.warn(
+                        "No voter measured the last {} s, so they do not count towards the delays of follow-ups.",
+                        (nowMillis - until) / 1000);
+                file.changeOutages(Outages.of(until, nowMillis)::and);
+            }
+            knowsTheOutages = true;
+        }
+        file.changeOutages(known -> known.until(nowMillis));
     }
 
     private void reviewStep() {
@@ -250,10 +282,14 @@ public final class ClusterClock implements AutoCloseable {
         CompletableFuture.allOf(
                         others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
                 .join();
-        if (lastChance) reviewStanding(others.size());
+        if (lastChance) {
+            roundsSinceConfirmed++;
+            reviewOutages(others.size());
+            reviewStanding(others.size());
+        }
         if (lastChance || others.isEmpty()) compared = true;
         if (compared) reviewStep();
-        return (compared ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();
+        return (wasConfirmed ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();
     }
 
     private CompletableFuture<Void> ask(Member voter, int others) {
@@ -269,6 +305,8 @@ public final class ClusterClock implements AutoCloseable {
                     boolean holdsBack = in.hasMore() && in.number() > 0;
                     boolean unmeasured = in.hasMore() && in.flag();
                     boolean reliable = in.hasMore() && in.flag();
+                    measuredElsewhereUntil.accumulateAndGet(in.hasMore() ? in.number() : ClockFile.NOW, Math::max);
+                    if (in.hasMore()) file.changeOutages(Outages.readFrom(in)::and);
                     if (unheard.remove(voter.id()) && (holdsBack || (isUnmeasured && reliable))) own.holdBackTo(millis);
                     if (unmeasured && isReliable() && millis - own.read().millis() > SteadyClock.LARGE_STEP_MILLIS)
                         return;

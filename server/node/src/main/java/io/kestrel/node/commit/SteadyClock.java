@@ -45,10 +45,13 @@ final class SteadyClock {
         // In this order, a pause between the two looks like a step back, which changes nothing.
         long wallMillis = wall.millis();
         long stepMillis = wallMillis - monotonicMillis() - acceptedOffsetMillis;
-        if (stepMillis > LARGE_STEP_MILLIS && (isInherited || isBorneOut.getAsBoolean()))
-            return new Reading(wallMillis - stepMillis, stepMillis);
+        if (stepMillis > LARGE_STEP_MILLIS && holdsStepsBack()) return new Reading(wallMillis - stepMillis, stepMillis);
         acceptedOffsetMillis += Math.max(0, stepMillis);
         return new Reading(wallMillis, 0);
+    }
+
+    synchronized boolean holdsStepsBack() {
+        return isInherited || isBorneOut.getAsBoolean();
     }
 
     /** Takes the wall clock as it is. */

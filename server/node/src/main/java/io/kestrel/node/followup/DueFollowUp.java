@@ -9,6 +9,7 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A follow-up whose time has come, as the append that would fire it. Immutable. */
 final class DueFollowUp {
@@ -47,6 +48,17 @@ final class DueFollowUp {
             throw new DamagedIndexException(
                     "the follow-ups that it has at position " + range.last() + " are not the log's");
         return found;
+    }
+
+    /** Null unless an outage has left some of their delay unmeasured. They are not overdue meanwhile. */
+    static @Nullable FollowUpMove awaitingMeasuredTime(DueRange range, Batch batch, Outages outages, long logMillis) {
+        if (outages.equals(Outages.NONE)) return null;
+        long timestampMillis = batch.blockAt(range.last()).timestampMillis(range.last());
+        long dueMillis = outages.measuredDue(
+                timestampMillis, allIn(range, batch).getLast().turn.dueMillis());
+        if (dueMillis <= logMillis) return null;
+        var later = new DueRange(dueMillis, range.first(), range.last(), range.count(), range.bytes());
+        return new FollowUpMove.Postpone(later, dueMillis - logMillis);
     }
 
     boolean hasManyNames() {

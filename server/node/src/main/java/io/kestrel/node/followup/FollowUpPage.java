@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,6 +42,7 @@ final class FollowUpPage {
     private final CostlyFollowUps costly;
     private final IndexView view;
     private final Charge charge;
+    private final Outages outages;
     private final Queue<Findings> made = new ConcurrentLinkedQueue<>();
     private volatile boolean lackedRoom;
 
@@ -50,6 +52,7 @@ final class FollowUpPage {
         this.costly = costly;
         this.view = view;
         this.charge = charge;
+        outages = Objects.requireNonNull(tools.outages().get());
     }
 
     /** In the order of the log, so that each batch is read once. Nothing is under way once it returns or throws. */
@@ -60,7 +63,9 @@ final class FollowUpPage {
                 ranges.stream().sorted(Comparator.comparingLong(DueRange::last)).toList()) {
             if (range.count() == 1 && (range.isOneLargeFollowUp() || costly.holds(range.last()))) {
                 AppliedLog applied = tools.state().applied();
-                FollowUpMove move = costly.moveOf(range, () -> readAlone(range, applied), logMillis());
+                FollowUpMove move =
+                        outages.equals(Outages.NONE) || costly.holds(range.last()) ? null : awaitAlone(range);
+                if (move == null) move = costly.moveOf(range, () -> readAlone(range, applied), logMillis());
                 begun.put(range, decided(move));
                 continue;
             }
@@ -68,14 +73,19 @@ final class FollowUpPage {
                 if (batch != null && batch.lastPosition() < range.last()) batch = null;
                 if (batch == null) batch = tools.state().applied().batchAt(range.last());
                 List<DueFollowUp> followUps = DueFollowUp.allIn(range, batch);
+                FollowUpMove wait = DueFollowUp.awaitingMeasuredTime(range, batch, outages, logMillis());
                 if (batch.heapBytes() > LargeEntryLock.SMALL_ENTRY_BYTES) batch = null;
                 begun.put(
                         range,
-                        CompletableFuture.supplyAsync(
-                                () -> followUps.stream().map(this::moveOf).toList(), pool));
+                        wait != null
+                                ? decided(wait)
+                                : CompletableFuture.supplyAsync(
+                                        () -> followUps.stream()
+                                                .map(this::moveOf)
+                                                .toList(),
+                                        pool));
             } catch (DamagedLogException unreadable) {
-                tools.workers().failures().explain(unreadable);
-                begun.put(range, decided(new FollowUpMove.Postpone(range, AWAIT_REPAIR_MILLIS)));
+                begun.put(range, decided(awaitRepair(range, unreadable)));
             } catch (RuntimeException failure) {
                 begun.put(range, CompletableFuture.failedFuture(failure));
                 break;
@@ -91,6 +101,20 @@ final class FollowUpPage {
 
     private static CompletableFuture<List<CompletableFuture<FollowUpMove>>> decided(FollowUpMove move) {
         return CompletableFuture.completedFuture(List.of(CompletableFuture.completedFuture(move)));
+    }
+
+    private @Nullable FollowUpMove awaitAlone(DueRange ofOne) {
+        try (var _ = LargeEntryLock.forEntryOf(Long.MAX_VALUE)) {
+            Batch batch = tools.state().applied().batchAt(ofOne.last());
+            return DueFollowUp.awaitingMeasuredTime(ofOne, batch, outages, logMillis());
+        } catch (DamagedLogException unreadable) {
+            return awaitRepair(ofOne, unreadable);
+        }
+    }
+
+    private FollowUpMove awaitRepair(DueRange range, DamagedLogException unreadable) {
+        tools.workers().failures().explain(unreadable);
+        return new FollowUpMove.Postpone(range, AWAIT_REPAIR_MILLIS);
     }
 
     private static DueFollowUp readAlone(DueRange ofOne, AppliedLog applied) {

@@ -97,6 +97,7 @@ public final class FollowUpTimer implements AutoCloseable {
         }
         if (step == null
                 || !step.load(view)
+                || tools.outages().get() == null
                 || !state.readiness().isReady()
                 || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
 

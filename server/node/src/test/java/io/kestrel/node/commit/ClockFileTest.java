@@ -99,6 +99,21 @@ class ClockFileTest {
     }
 
     @Test
+    void anOutageStaysUnmeasuredThroughRestartsAndRebootsUntilTheClusterRuns() {
+        file.onMeasuring();
+        file.save();
+        trueMillis += HOUR;
+        file.save();
+        long wentDown = trueMillis;
+
+        reboot();
+        restart();
+        reboot();
+
+        assertThat(file.measuredUntil()).isEqualTo(wentDown);
+    }
+
+    @Test
     void aDamagedFileIsWrittenAgain() throws IOException {
         Files.writeString(folder.resolve("clock"), "not what was written");
         restart();
