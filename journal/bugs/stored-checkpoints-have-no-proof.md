@@ -31,3 +31,9 @@ between the two questions. `aProcessorCarriesOnAfterItsParentWasDeclaredDead…`
 
 **A merged segment fell back to its lost token** at the end of a replay, as an independent check of the connectors found. Axon moves each half on by `upperBound`, which compared bare numbers.
 It goes by `covers` now. `aResetAfterARestoreReplaysOnly…` failed before.
+
+**An `EventSource`** sends back only its last id. A term in each event's id would break programs that split it. So each
+delivery ends with an id that has the term and no event, which a browser keeps and shows to no handler. That costs about
+50 bytes a delivery. `NewHistoryTest.afterATrueVouchAnEventSourceThatHadTheLastCommitCarriesOn` was seen to fail without it.
+
+**Left.** A plain subscription's stored position brings no term.

@@ -19,9 +19,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -148,6 +150,39 @@ class NewHistoryTest extends RealProcessTest {
 
         assertThat(firstEventAfter(old + ":1", base)).contains("fan:ghost");
         assertThat(firstEventAfter(old + ":" + seen, base)).isEqualTo(REFUSED);
+    }
+
+    /** The one other voter that had the sale is gone, and the power failed before its commit was on any disk. */
+    @Test
+    void afterATrueVouchAnEventSourceThatHadTheLastCommitCarriesOn() throws IOException {
+        start(3);
+        committed(client().append(sale("A1", "ada")));
+        logOfEveryNode();
+        LocalNode base = cluster.leader();
+        LocalNode laggard = cluster.allBut(base).getFirst();
+        UUID old = historyOf(base);
+        laggard.kill();
+        Path before = Files.createDirectory(dir.resolve("checkpoints"));
+        List<String> checkpoints = List.of("checkpoint-a", "checkpoint-b");
+        base.await(
+                "both checkpoints",
+                _ -> checkpoints.stream()
+                        .allMatch(name -> Files.exists(base.dataDir().resolve(name))));
+        for (String name : checkpoints) Files.copy(base.dataDir().resolve(name), before.resolve(name));
+        committed(at(base).settle(sale("A2", "ada")));
+        String lastId = lastIdAfterAnEvent(old + ":1", base);
+        cluster.killAll();
+        for (String name : checkpoints)
+            Files.copy(before.resolve(name), base.dataDir().resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        Files.delete(base.dataDir().resolve("log/synced"));
+        Folders.delete(base.dataDir().resolve("index"));
+        cluster.voters().forEach(LocalNode::loseSeal);
+
+        vouchFor(List.of(base, laggard));
+        committed(at(base).settle(sale("A3", "bo")));
+
+        assertThat(firstEventAfter(old + ":2", base)).isEqualTo(REFUSED);
+        assertThat(firstEventAfter(lastId, base)).contains("fan:bo");
     }
 
     /** Every voter is dead afterwards. */
@@ -306,6 +341,24 @@ class NewHistoryTest extends RealProcessTest {
 
     /** What an {@code EventSource} that comes back with this id gets: the first event, or the status that closes it. */
     private static String firstEventAfter(String lastEventId, LocalNode node) {
+        return firstLineAfter(lastEventId, node, lines -> lines.filter(line -> line.startsWith("data: ")));
+    }
+
+    /** The id that it would come back with, once it has had the only event after this one. */
+    private static String lastIdAfterAnEvent(String lastEventId, LocalNode node) {
+        return firstLineAfter(
+                lastEventId,
+                node,
+                lines -> lines
+                        .dropWhile(line -> !line.endsWith(":2"))
+                        .takeWhile(line -> !line.startsWith(": progress"))
+                        .filter(line -> line.startsWith("id: "))
+                        .map(line -> line.substring("id: ".length()))
+                        .reduce((_, later) -> later)
+                        .stream());
+    }
+
+    private static String firstLineAfter(String lastEventId, LocalNode node, UnaryOperator<Stream<String>> wanted) {
         node.awaitReady();
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create("http://" + node.spec().http() + "/v1/subscribe"))
@@ -317,9 +370,7 @@ class NewHistoryTest extends RealProcessTest {
                     http.sendAsync(request, HttpResponse.BodyHandlers.ofLines()).join();
             try (Stream<String> lines = response.body()) {
                 return response.statusCode() == 200
-                        ? lines.filter(line -> line.startsWith("data: "))
-                                .findFirst()
-                                .orElseThrow()
+                        ? wanted.apply(lines).findFirst().orElseThrow()
                         : String.valueOf(response.statusCode());
             }
         }

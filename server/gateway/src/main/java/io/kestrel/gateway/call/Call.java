@@ -232,6 +232,10 @@ public final class Call {
         return admission.store().history();
     }
 
+    public long appliedTerm() {
+        return admission.store().appliedTerm();
+    }
+
     public AppendResult append(Append append) {
         return submit(append).join();
     }

@@ -16,13 +16,16 @@ import java.util.UUID;
  */
 final class EventStream {
     private final Response response;
+    private final ResumePoint start;
     private final String idPrefix;
     private final boolean progressAsEvents;
     private final boolean wholeAppends;
 
-    private EventStream(Response response, UUID history, boolean progressAsEvents, boolean wholeAppends) {
+    private EventStream(
+            Response response, UUID history, ResumePoint from, boolean progressAsEvents, boolean wholeAppends) {
         this.wholeAppends = wholeAppends;
         this.response = response;
+        this.start = new ResumePoint(history, from.term(), from.after());
         this.idPrefix = "id: " + ResumePoint.idPrefix(history);
         this.progressAsEvents = progressAsEvents;
         response.stream(EventSources.CONTENT_TYPE);
@@ -42,25 +45,29 @@ final class EventStream {
             default -> throw InvalidRequestException.malformed("wholeAppends", "must be true or false");
         };
         UUID history = point.requireValidAt(call);
-        var stream = new EventStream(response, history, progressAsEvents, wholeAppends);
+        var stream = new EventStream(response, history, point, progressAsEvents, wholeAppends);
         Runnable onOpen = () -> {
             ResumePoint.requireStill(history, call);
-            stream.open(point.after());
+            stream.open();
         };
-        call.subscribe(query, point.after(), onOpen, stream::send);
+        call.subscribe(query, point.after(), onOpen, delivery -> stream.send(delivery, call.appliedTerm()));
     }
 
     /** An id with no data is no event, but a reader that has had no event yet then names its history when it comes back. */
-    private void open(Position after) {
-        response.piece(out ->
-                write(new Delivery(List.of(), after), progressAsEvents ? out : out.raw(idPrefix + after + "\n")));
+    private void open() {
+        response.piece(out -> write(
+                new Delivery(List.of(), start.after()),
+                start.term(),
+                progressAsEvents ? out : out.raw("id: " + start.id() + "\n")));
     }
 
-    private void send(Delivery delivery) {
-        response.piece(out -> write(delivery, out));
+    /** A node that has yet to reach the reader's position knows no term for it. */
+    private void send(Delivery delivery, long appliedTerm) {
+        long term = delivery.through().isAfter(start.after()) ? appliedTerm : start.term();
+        response.piece(out -> write(delivery, term, out));
     }
 
-    private void write(Delivery delivery, JsonOut out) {
+    private void write(Delivery delivery, long term, JsonOut out) {
         List<StoredEvent> events = delivery.events();
         for (StoredEvent event : events)
             out.raw(idPrefix + event.position() + "\ndata: ")
@@ -73,5 +80,8 @@ final class EventStream {
                             ? "event: progress\n" + idPrefix + through + "\ndata: {\"through\":" + through + "}\n\n"
                             : ": progress " + through + "\n\n");
         }
+        if (term == 0 || (events.isEmpty() && !progressAsEvents)) return;
+        Position last = progressAsEvents ? through : events.getLast().position();
+        out.raw("id: " + new ResumePoint(start.history(), term, last).id() + "\n\n");
     }
 }
