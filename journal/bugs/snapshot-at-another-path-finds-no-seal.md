@@ -23,8 +23,16 @@ the times of creation, and its start spends the original's seal. That seal is th
 
 `SealerTest.aSnapshotFromBeforeAVouchIsProvedOldAtAnotherPath` and `butAVouchOnACopySaysNothingOfTheOriginal`.
 
+## A node that had moved
+
+A node that moved to a copy of its folder, was vouched for there, and was then started on the original was not caught.
+Those are the very steps of a drill, except that the node keeps its address, and so its clients. A seal now has that
+address, and the histories from which only vouches and accepted losses lead to its own (`Succession`). At that address it
+speaks for any folder of those. `SealerTest.unlessTheNodeHadMovedThereWithItsAddress` was seen to fail without it.
+
+So a drill that vouches on copies, on the originals' machines and ports, needs a `--seal-dir` of its own.
+
 ## What is left
 
-A node that has moved to a copy of its folder, was vouched for there, and is then started on the original is not caught.
-Those are the very steps of a drill. On a file system with no time of creation, an original that has lost its seal is
+A node that had another address on the copy still passes for a drill. On a file system with no time of creation, an original that has lost its seal is
 held up by a drill's, until that seal is removed.

@@ -93,6 +93,7 @@ final class Voter implements Consensus {
                 new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
                 new PauseAwareClock(),
                 newPool(id));
+        context.sealer().onAddress(network.self().peerAddress());
         if (folder.history() == null) context.sealer().onEmptyFolder();
         network.refuseAnswersWhere(context.addresses()::isAnothers);
         ticker = new ConsensusTicker(context, folder, log, onFatal);

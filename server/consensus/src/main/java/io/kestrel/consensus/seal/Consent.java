@@ -69,7 +69,8 @@ public record Consent(SealDirectory directory, Path dataFolder, String node) {
                     false,
                     true,
                     Departure.NONE,
-                    next.replaced());
+                    next.replaced(),
+                    Succession.NONE);
             Path file = directory.fileOf(next.history(), node);
             Files.move(SealDirectory.draft(file, seal.toBytes()), file, StandardCopyOption.ATOMIC_MOVE);
             return true;

@@ -38,7 +38,8 @@ record Seal(
         boolean outweighsMark,
         boolean compared,
         Departure departure,
-        @Nullable List<UUID> ancestors) {
+        @Nullable List<UUID> ancestors,
+        Succession succession) {
     /** A later release may add fields at the end without raising it, since those are skipped. */
     private static final long FORMAT_VERSION = 2;
 
@@ -71,7 +72,8 @@ record Seal(
                 outweighsMark,
                 compared,
                 departure,
-                known);
+                known,
+                succession);
     }
 
     byte[] toBytes() {
@@ -85,6 +87,7 @@ record Seal(
         if (ancestors != null) {
             departure.writeTo(out).number(ancestors.size());
             ancestors.forEach(out::uuid);
+            succession.writeTo(out);
         }
         return Checksummed.close(out);
     }
@@ -106,13 +109,14 @@ record Seal(
                     in.flag(),
                     in.flag(),
                     in.hasMore() ? Departure.readFrom(in) : Departure.NONE,
-                    in.hasMore() ? readAncestors(in) : null);
+                    in.hasMore() ? readAncestors(in) : null,
+                    in.hasMore() ? Succession.readFrom(in) : Succession.NONE);
         } catch (MalformedException _) {
             return null;
         }
     }
 
-    private static List<UUID> readAncestors(Decoder in) {
+    static List<UUID> readAncestors(Decoder in) {
         List<UUID> ancestors = new ArrayList<>();
         for (long left = in.number(); left > 0; left--) ancestors.add(in.uuid());
         return ancestors;
@@ -131,6 +135,7 @@ record Seal(
                 old.annex().outweighsMark(),
                 false,
                 Departure.NONE,
-                null);
+                null,
+                Succession.NONE);
     }
 }

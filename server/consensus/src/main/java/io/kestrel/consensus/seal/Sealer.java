@@ -40,6 +40,8 @@ public final class Sealer implements AutoCloseable {
     private @Nullable Identity owner;
     private List<UUID> ancestors = List.of();
 
+    private List<UUID> vouchedFrom = List.of();
+    private String address = "";
     private boolean wasEmpty;
     private Vote vote = Vote.NONE;
     private LogPoint lastEntry = LogPoint.START;
@@ -68,9 +70,17 @@ public final class Sealer implements AutoCloseable {
         wasEmpty = true;
     }
 
+    /** Comes before {@link #start}. */
+    public synchronized void onAddress(String peerAddress) {
+        address = peerAddress;
+    }
+
     /** Comes before {@link #start}, and again if the node learns more of it. */
     public synchronized void onLineage(Lineage lineage) {
         ancestors = lineage.replaced();
+        vouchedFrom = ancestors.stream()
+                .filter(each -> lineage.forkFrom(each) != null)
+                .toList();
 
         rewrite();
     }
@@ -130,11 +140,13 @@ public final class Sealer implements AutoCloseable {
     private void heedOtherHistories(Identity identity, SpentSeals spent, Consumer<Vote> recall) {
         UUID own = identity.history();
         // What went on at another path may be a drill on a copy, or a restore, beside the folder that the node still
-        // runs on.
+        // runs on. But a vouch at this very address was this node's own.
         boolean isSealedHere = (SealDirectory.read(directory.fileOf(own, identity.node())) instanceof Seal current
                         && namesThisFolder(current))
                 || (spent.original(own) instanceof Seal first && namesThisFolder(first));
-        Predicate<Seal> speaksFromElsewhere = other -> !isSealedHere && mayBeASnapshotBefore(other);
+        Predicate<Seal> speaksFromElsewhere = other -> other.succession().isOf(address, own)
+                ? knowsOfMore(other)
+                : !isSealedHere && mayBeASnapshotBefore(other);
         var heededBefore = spent.lastAfter(own, speaksFromElsewhere);
         spent.spendAllBut(own, (history, other) -> !ancestors.contains(history) && mayBeASnapshotBefore(other));
         var last = spent.lastAfter(own, speaksFromElsewhere);
@@ -151,9 +163,12 @@ public final class Sealer implements AutoCloseable {
 
     /** Whether this disk can be an earlier state of the one that has that seal. */
     private boolean mayBeASnapshotBefore(Seal seal) {
-        boolean knowsOfMore =
-                seal.lastEntry().isAfter(lastEntry) || seal.votedTerm() > Math.max(vote.term(), lastEntry.term());
-        return !wasEmpty && knowsOfMore && !SealDirectory.isOlderThan(dataFolder, seal.whereabouts());
+        return knowsOfMore(seal) && !SealDirectory.isOlderThan(dataFolder, seal.whereabouts());
+    }
+
+    private boolean knowsOfMore(Seal seal) {
+        return !wasEmpty
+                && (seal.lastEntry().isAfter(lastEntry) || seal.votedTerm() > Math.max(vote.term(), lastEntry.term()));
     }
 
     private boolean namesThisFolder(Seal seal) {
@@ -393,7 +408,8 @@ public final class Sealer implements AutoCloseable {
                 marked,
                 compared,
                 vote.departure(),
-                ancestors);
+                ancestors,
+                new Succession(address, vouchedFrom));
     }
 
     /** One small write to memory, which no signal can tear. */

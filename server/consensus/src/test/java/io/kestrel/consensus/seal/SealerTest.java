@@ -448,6 +448,25 @@ class SealerTest {
         assertClearedByItsAge();
     }
 
+    /** Its clients have followed it there. */
+    @Test
+    void unlessTheNodeHadMovedThereWithItsAddress(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        Path copy = elsewhere.resolve("copy");
+        makeAfter(folder.resolve("log"), copy);
+        sellAfterAVouchIn(copy);
+
+        try (var back = new Sealer(SealDirectory.usual(), folder)) {
+            back.onAddress("n1:7000");
+            back.start(identity, Vote.NONE, log, recalled::add);
+
+            assertThat(back.forgotten()).contains("from before history");
+            assertThat(recalled.getLast().floor()).isEqualTo(new LogPoint(2, 2));
+        } finally {
+            SealDirectory.usual().removeSealsOf(copy);
+        }
+    }
+
     /** A clone of a volume is as old as its original. */
     @Test
     void norDoesOneOnACloneThatHasSpentItsSeal(@TempDir Path elsewhere) throws IOException {
@@ -480,6 +499,7 @@ class SealerTest {
     private void sellAfterAVouchIn(Path place) {
         var next = new Lineage(UUID.randomUUID(), identity.history(), new LogPoint(1, 1), Set.of());
         try (var later = new Sealer(SealDirectory.usual(), place)) {
+            later.onAddress("n1:7000");
             later.onLineage(next);
             later.start(inHistory(next.history()), Vote.NONE, log, recalled::add);
             later.onConfirmed();
