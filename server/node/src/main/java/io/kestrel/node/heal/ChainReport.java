@@ -35,6 +35,11 @@ record ChainReport(
         return new ChainReport(in.get() == 1, in.get() == 1, in.getLong(), entry);
     }
 
+    /** Whether it would hold that entry by now, had that been committed. */
+    boolean hasGoneBeyond(Fingerprint entry) {
+        return committedIndex >= entry.index() || (fingerprint != null && fingerprint.term() > entry.term());
+    }
+
     boolean confirms(Fingerprint own) {
         return own.equals(fingerprint);
     }

@@ -7,6 +7,7 @@ import io.kestrel.log.repair.LogRepair;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -148,12 +149,16 @@ final class LogRepairer {
      * because the node then counts as having lost data. One of two voters would stop the cluster by that, and need not:
      * nothing commits without the other, so that one's copy is enough.
      */
-    private synchronized void giveUpIfNobodyHasIt() {
+    synchronized void giveUpIfNobodyHasIt() {
         EntryRequest request = firstUnanswered;
         if (request == null || request.anchor().index() <= durableIndex.getAsLong()) return;
         RepairPeers.Roll roll = voters.roll();
         List<ChainReport> without =
-                voters.ask(voters.withCallers(), request.anchor().index(), _ -> false).values().stream()
+                voters.ask(voters.withCallers(), request.anchor().index(), _ -> false).entrySet().stream()
+                        // A caller that merely lags may have been removed before that entry was written.
+                        .filter(answer -> roll.others().containsValue(answer.getKey())
+                                || answer.getValue().hasGoneBeyond(request.anchor()))
+                        .map(Map.Entry::getValue)
                         .filter(other -> other.fingerprint() != null && !other.confirms(request.anchor()))
                         .toList();
         // Both must say that they are the only two, since either may have an old idea of who votes.

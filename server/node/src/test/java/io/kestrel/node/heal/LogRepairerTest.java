@@ -15,14 +15,17 @@ import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Event;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
+import io.kestrel.node.api.PeerServices;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,13 +60,63 @@ class LogRepairerTest {
         assertThat(repaired(own, own.subList(0, 2), 1)).isEmpty();
     }
 
-    /** Returns what has been written into the hole. */
-    private List<LogEntry> repaired(List<LogEntry> own, List<LogEntry> theirs, long theyCommitted) throws IOException {
+    /** The voter that does not answer may hold the rest. */
+    @Test
+    void aRemovedVoterThatStillCallsIsNoReasonToGiveUpTheRest() throws IOException {
+        List<LogEntry> own = sales("A1", 1);
+        writeDamaged(own);
+
+        try (var log = open("own", List.of());
+                var shorter = open("theirs", own.subList(0, 1));
+                var network = listen("n1");
+                var laggard = listen("n2");
+                var silent = listen("n3");
+                var removed = listen("n4");
+                var service = new RepairService(
+                        shorter, _ -> new ChainReport(true, false, 1, shorter.fingerprintAt(1)), () -> false)) {
+            UUID history = UUID.randomUUID();
+            List.of(network, laggard, removed).forEach(each -> each.setHistory(history));
+            List.of(laggard, removed).forEach(service::serveOn);
+            var voters = new RepairPeers(
+                    "n1",
+                    network,
+                    Map.of(
+                            "n1",
+                            network.self().peerAddress(),
+                            "n2",
+                            laggard.self().peerAddress(),
+                            "n3",
+                            silent.self().peerAddress()),
+                    () -> false);
+            var repairer = new LogRepairer(log.repair(), voters, null, new Incidents(), () -> 1, new NoResync());
+
+            for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+                removed.call(
+                                network.self().peerAddress(),
+                                PeerServices.CHAIN_REPORT,
+                                new byte[0],
+                                Duration.ofSeconds(5))
+                        .exceptionally(_ -> null)
+                        .join();
+                repairer.mendAll(false);
+                repairer.giveUpIfNobodyHasIt();
+            }
+
+            assertThat(voters.withCallers()).contains(removed.self().peerAddress());
+        }
+    }
+
+    private void writeDamaged(List<LogEntry> own) throws IOException {
         open("own", own).close();
         Path file = new Segment(1, 1).file(root.resolve("own"));
         byte[] bytes = Files.readAllBytes(file);
         bytes[RecordHeader.BYTES + own.getFirst().payload().length + 30] ^= 1;
         Files.write(file, bytes);
+    }
+
+    /** Returns what has been written into the hole. */
+    private List<LogEntry> repaired(List<LogEntry> own, List<LogEntry> theirs, long theyCommitted) throws IOException {
+        writeDamaged(own);
 
         try (var log = open("own", List.of());
                 var theirLog = open("theirs", theirs);
