@@ -19,4 +19,7 @@ position, so that is true for its reads too. Replicas pass it down the tree. A n
 
 **Test.** `FrontsTest.aFrontThatLagsGivesTheTermOfTheLeadersAnswer`.
 
-**Cost.** 20 bytes in each reply to a bundle. Under a leader of the previous release, a lagging node still gives its own term.
+**Cost.** 20 bytes in each reply to a bundle.
+
+**Under a leader of the previous release,** whose verdicts have no term, a node now answers only once it has applied their positions. That adds its lag to each
+forwarded append, until the leader is upgraded. `FrontsTest.ifTheLeaderGivesNoTermTheFrontAnswersOnceItHasApplied` was seen to fail without it.
