@@ -223,6 +223,33 @@ class SickDiskTest {
             cluster.assertAllHold("a");
             TestNode laggard = cluster.others(cluster.leader()).getFirst();
             laggard.kill();
+            // Or a probe would reach it before one hangs, and no other would follow.
+            cluster.isolate(laggard);
+            laggard.start();
+            cluster.commitAmong(cluster.others(laggard), "b");
+            TestNode leader = cluster.leader();
+            assertThat(leader.leads()).isTrue();
+
+            diskOf(leader).hungReader = "ChainProbe";
+            try {
+                cluster.await("its probe to hang", () -> diskOf(leader).thatReaderHasHung);
+                cluster.wires.mend();
+                cluster.commitAmong(cluster.others(leader), "c");
+            } finally {
+                diskOf(leader).hungReader = "";
+            }
+            cluster.assertAllHold("a", "b", "c");
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void orJustAsItsProbeHangs() throws IOException {
+        try (var cluster = threeVoters(true)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode laggard = cluster.others(cluster.leader()).getFirst();
+            laggard.kill();
             cluster.commit("b");
             TestNode leader = cluster.leader();
 

@@ -102,6 +102,8 @@ class PeerFuzzTest extends RealProcessTest {
                 new Sample(
                         PeerServices.SUBTREE_SUMMARY,
                         branch(new Encoder().text("n9")).toBytes()),
+                new Sample(PeerServices.CONFIRM_FINDINGS, confirmation(true, tip, limited)),
+                new Sample(PeerServices.CONFIRM_FINDINGS, confirmation(false, tip, sale("A1", "cy"))),
                 new Sample(PeerServices.BUNDLE, bundle(tip, limited)),
                 new Sample(PeerServices.RELAYED_BUNDLE, bundle(tip, limited)),
                 new Sample(PeerServices.BUNDLE, group(Group.of(sale("B1", "cy")))),
@@ -137,6 +139,25 @@ class PeerFuzzTest extends RealProcessTest {
                 .text("127.0.0.1:2")
                 .text("127.0.0.1:3")
                 .flag(false);
+    }
+
+    private static byte[] confirmation(boolean isQuick, Fingerprint tip, Append append) {
+        byte[] body = ToWire.append(append).toByteArray();
+        long position = tip.chain().position();
+        byte[] header = new Encoder()
+                .flag(isQuick)
+                .number(position)
+                .number(tip.chain().timestampMillis())
+                .number(7)
+                .number(PATIENCE.toNanos())
+                .number(position)
+                .flag(true)
+                .toBytes();
+        return ByteBuffer.allocate(header.length + Integer.BYTES + body.length)
+                .put(header)
+                .putInt(body.length)
+                .put(body)
+                .array();
     }
 
     private static byte[] bundle(Fingerprint tip, Append withOneLimit) {
