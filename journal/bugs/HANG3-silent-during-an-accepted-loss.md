@@ -18,11 +18,17 @@ knows of beyond the fork still stops it.
 
 `SilentDuringALossTest`.
 
+## With later events and no word
+
+It still stopped then, since the lost disks may have helped to acknowledge those events. But once the new history has
+committed, stopping saves nothing that a copy does not: the cluster's export and the copy give that history whole. So it
+follows, and the copy raises the alarm. `SilentDuringALossTest.orWithNoWordAtAll` was the expected failure, and
+`RightDiskTest.oneThatKnowsOfNoCommitBeyondAnAcceptedLossJoinsItWithACopyAndTheAlarm` has the whole node.
+
 ## What is left
 
-With later events and no word, it still stops, which is the test's expected failure. The lost disks may have helped to
-acknowledge those events. Its folder is then the only thing from which that history can be had whole, and only an
-operator can choose between the two.
+A voter that knows such an event to be committed stops, and keeps its folder. It has served that event, so its index, its
+checkpoint and its seal are all of the history that was given up.
 
 `--accept-loss` cannot wait for such a voter either. One that is silent and one that is gone send the same messages,
 which is none, and the command exists for the second. So any rule that lets it succeed there lets it succeed here. It

@@ -1,8 +1,5 @@
 package io.kestrel.consensus;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.kestrel.model.Vouch;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,24 +37,13 @@ class SilentDuringALossTest {
         }
     }
 
-    /** Expected to fail: the lost disk may have helped to acknowledge that event, and then this is its only copy. */
+    /** The lost disk may have helped to acknowledge that event, so a whole node keeps a copy and raises an alarm. */
     @Test
     void orWithNoWordAtAll() {
         try (var cluster = TestCluster.founded(directory, 3)) {
             TestNode silent = acceptALossWithoutTheLeader(cluster, leader -> leader.offer("only here"));
 
-            cluster.wires.mend();
-            cluster.await(
-                    "it to decide",
-                    () -> !silent.fatal.isEmpty()
-                            || silent.applied().historyChange.isDone());
-
-            boolean stops = silent.fatal.removeIf(
-                    refusal -> String.valueOf(refusal.getMessage()).contains("Keep this folder"));
-            assertThat(silent.log().head().position()).isEqualTo(2);
-            assumeTrue(
-                    !stops,
-                    "expected failure: a voter with events beyond an accepted loss stops, and keeps its folder");
+            assertFollows(cluster, silent);
         }
     }
 

@@ -331,7 +331,7 @@ final class NodeRuntime implements AutoCloseable {
             ReplicaFile.inspect(config).enter(change, log);
             return false;
         }
-        if (change.cutAfter() < log.lastIndex()) cuts.keepBeyondFork(change.cutAfter());
+        if (change.cutAfter() < log.lastIndex()) cuts.keepBeyondFork(change.cutAfter(), change.crossesALoss());
         return Consensus.changeHistory(change, config.consensus(), log, network);
     }
 

@@ -307,6 +307,21 @@ class RightDiskTest {
     }
 
     @Test
+    void oneThatKnowsOfNoCommitBeyondAnAcceptedLossJoinsItWithACopyAndTheAlarm() throws IOException {
+        sellAndRollBack(Later.WRONG_DISKS);
+        setCheckpointBack("n1");
+        Files.delete(rightDisk("n1").resolve("log/synced"));
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        goOnWithoutN1(1);
+        acceptTheLossOfN3();
+
+        assertThat(givesWayOnItsRightDisk("n1")).isTrue();
+
+        await(() -> raisesTheAlarm("n1"));
+        assertACopyHoldsEverySale(CutName.State.LOST);
+    }
+
+    @Test
     void aReadReplicaOfTheWrongDisksStopsWithTheirVerdictUntilTheRightOnesAreBack() throws IOException {
         archiving.addAll(VOTERS);
         sellAndRollBack(Later.WRONG_DISKS);

@@ -12,11 +12,16 @@ import org.slf4j.LoggerFactory;
  * @param trusted whether this process is known to have forgotten nothing of the new history, and so counts in it at once
  * @param leads whether this node begins the history as the old one's leader. Its log grows until it has shut down.
  * @param cutAfter the entries after this index are set aside first; {@link #NO_CUT} if none are
+ * @param crossesALoss whether that cut is for an accepted loss, and so may take acknowledged events
  */
-public record HistoryChange(Lineage lineage, boolean trusted, boolean leads, long cutAfter) {
+public record HistoryChange(Lineage lineage, boolean trusted, boolean leads, long cutAfter, boolean crossesALoss) {
     public static final long NO_CUT = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryChange.class);
+
+    public HistoryChange(Lineage lineage, boolean trusted, boolean leads, long cutAfter) {
+        this(lineage, trusted, leads, cutAfter, false);
+    }
 
     public HistoryChange(Lineage lineage, boolean trusted) {
         this(lineage, trusted, false, NO_CUT);

@@ -1,6 +1,7 @@
 package io.kestrel.consensus.history;
 
 import io.kestrel.consensus.folder.Departure;
+import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -9,6 +10,7 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.Ancestor.Cause;
 import io.kestrel.model.StartupException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -177,6 +180,8 @@ public final class HistoryMonitor {
                 if (change.isPresent() && !stopped) return change;
             } catch (DamagedLogException _) {
                 // The end of the log cannot be compared until it has been repaired.
+            } catch (NoSuchElementException _) {
+                // A leader has cut the log while its end was read. The next round reads it again.
             }
             LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
         }
@@ -236,7 +241,13 @@ public final class HistoryMonitor {
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();
         if (led) return Optional.empty();
         return view.change(vouching.pledgedTo())
-                .map(next -> new HistoryChange(next.lineage(), next.trusted(), false, cutAfter));
+                .map(next -> new HistoryChange(
+                        next.lineage(),
+                        next.trusted(),
+                        false,
+                        cutAfter,
+                        next.lineage().forkFrom(view.own().history()) instanceof Fork fork
+                                && fork.cause() != Cause.VOUCH));
     }
 
     private String wayIntoASibling() {

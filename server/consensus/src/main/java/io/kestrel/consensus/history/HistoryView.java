@@ -148,8 +148,7 @@ record HistoryView(
 
     /**
      * As this voter would see things with only that part of its log, and of the histories for which it may cut. Once one of those
-     * commits, holding out saves nothing that a copy would not, so only a commit that the voter knows of keeps it out. After a loss
-     * any of its batches may have been acknowledged, so it gives none up unless it was told to accept that loss too.
+     * commits, holding out saves nothing that a copy would not, so only a commit that the voter knows of keeps it out.
      */
     HistoryView keepingOnly(Seen seen) {
         var shorter = new HistoryStatus(
@@ -166,13 +165,8 @@ record HistoryView(
         boolean hasGoneOn = counted.stream()
                 .anyMatch(peer ->
                         peer.descendsFrom(own.history()) && (peer.hasCommitted() || (hasWord && peer.hasHadALeader())));
-        boolean keepsEveryBatch = !own.acceptsLoss()
-                && counted.stream()
-                        .anyMatch(peer ->
-                                peer.forkFrom(own.history()) instanceof Fork fork && fork.cause() != Cause.VOUCH);
         ChainHead known = hasGoneOn ? seen.committed() : seen.head();
-        return new HistoryView(shorter, keepsEveryBatch ? head : known, voters, counted, List.of())
-                .havingEntered(entered);
+        return new HistoryView(shorter, known, voters, counted, List.of()).havingEntered(entered);
     }
 
     HistoryView knowing(Map<UUID, Boolean> kept) {

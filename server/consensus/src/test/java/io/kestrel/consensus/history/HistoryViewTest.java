@@ -96,10 +96,11 @@ class HistoryViewTest {
         assertThat(begun.keepingOnly(withNoSeal).change(null))
                 .as("that history has yet to commit")
                 .isEmpty();
-        assertThat(new HistoryView(own, beyond, THREE, List.of(inNew(1, CONFIRMED)), List.of())
-                        .keepingOnly(new Seen(new LogPoint(10, 2), HEAD, HEAD))
+        var lost = new HistoryView(own, beyond, THREE, List.of(inNew(1, CONFIRMED)), List.of());
+        assertThat(lost.keepingOnly(withNoSeal).change(null)).isPresent();
+        assertThat(lost.keepingOnly(new Seen(new LogPoint(11, 2), beyond, beyond))
                         .givenUpBy())
-                .as("after an accepted loss it stops for any event")
+                .as("after an accepted loss too, it stops for a commit that it saw")
                 .isPresent();
     }
 

@@ -53,9 +53,14 @@ public final class CutSuffixes implements AutoCloseable {
         for (boolean first = true; !copyAfter(index, committedIndex, true); first = false) awaitRoom(first);
     }
 
-    /** The same, for what a new history leaves out on an operator's word. */
-    public void keepBeyondFork(long index) {
-        for (boolean first = true; !copyAfter(index, 0, false); first = false) awaitRoom(first);
+    /**
+     * The same, for what a new history leaves out on an operator's word.
+     *
+     * @param afterALoss then the lost disks may have helped to commit any of it
+     */
+    public void keepBeyondFork(long index, boolean afterALoss) {
+        long committedIndex = afterALoss ? log.lastIndex() : 0;
+        for (boolean first = true; !copyAfter(index, committedIndex, false); first = false) awaitRoom(first);
     }
 
     /**
