@@ -34,13 +34,14 @@ an asynchronous one is before them. The benchmarks' buyers share a show's tag an
 **A second fault** (`java-ordered-appends-stay-stuck-after-an-outage`). After an outage longer than the timeout, nothing committed any more. The oldest append was always about to expire, so it was never judged,
 and held up all the rest. One with successors is now given up in the last second, or fifth, of its time. And only the first of a chain waits among the retries, which trickle until one succeeds.
 
-**Three exceptions were taken out,** after an independent check of the clients got past the order through each.
+**Four exceptions were taken out,** after an independent check of the clients got past the order through each.
 
 | Exception | How it showed | Now |
 |---|---|---|
 | No order before entry format 5 | Also on format 5: an append that the client itself turned away was taken for an old cluster's answer. | Until the leader says that it keeps the order, the client does. Those that wait go as one group (`Convoy`), and those that fall with a failed member go back to their places. |
 | A blocking append had no place | Another thread's release passed its hold in a change of leader. | Every append has one, unless it is `inAnyOrder()`. |
 | A call from the loop skipped the inbox | A callback's append passed earlier ones, with no fault. | It queues if others do. |
+| A decision had no place | A release passed the hold of a `Decision.toAppend`. | Places are given as calls start, where that append gets one too. A decision with facts has no known events until it has read. |
 
 `AppendOrderTest` on format 4 failed before. `TagOrderTest` has the other cases.
 

@@ -65,8 +65,8 @@ public final class AsyncClient {
 
     /** This future fails only if the decision's own code throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
-        PendingDecision<R> call = new PendingDecision<>(
-                route.decider(options.onlyIn()), decision, Traces.capture(), Route.deadline(timeout));
+        PendingDecision<R> call =
+                new PendingDecision<>(route.decider(options), decision, Traces.capture(), Route.deadline(timeout));
         if (!route.refusesNewCalls()) return route.loop.submit(call, call.outcome);
         call.giveUp(OVERLOADED);
         return call.outcome;

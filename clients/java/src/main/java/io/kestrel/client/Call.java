@@ -128,7 +128,7 @@ abstract class Call<T> extends Task {
         startedNanos = System.nanoTime();
         if (!(this instanceof AppendCall append && append.isAConvoy))
             route.counters.count(kind == Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
-        route.dispatch(this);
+        route.start(this);
     }
 
     @Override

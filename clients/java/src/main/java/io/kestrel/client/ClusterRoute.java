@@ -46,8 +46,8 @@ final class ClusterRoute extends Route {
     private long seenLately;
     private long seenLongAgo;
 
-    private final Decider decider;
-    private final Map<UUID, Decider> tiedDeciders = new MapMaker().weakValues().makeMap();
+    private final Map<AppendCall.Options, Decider> deciders =
+            new MapMaker().weakValues().makeMap();
 
     ClusterRoute(
             Loop loop,
@@ -62,7 +62,6 @@ final class ClusterRoute extends Route {
         this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
         this.members = new Members(this, seeds.addresses(), zone);
         this.discovery = new Discovery(this, members, seeds, history);
-        this.decider = newDecider(null);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
@@ -78,7 +77,6 @@ final class ClusterRoute extends Route {
     @Override
     void begin(Task task) {
         if (limit.underWay() < mostCalls) {
-            if (task instanceof AppendCall append) tagOrder.enter(append);
             limit.offer(task);
         } else {
             String why = "this client already has " + mostCalls + " calls under way";
@@ -86,13 +84,17 @@ final class ClusterRoute extends Route {
         }
     }
 
-    /** Decisions that are tied to a history share no read and no group with others. */
-    Decider decider(@Nullable UUID onlyIn) {
-        return onlyIn == null ? decider : tiedDeciders.computeIfAbsent(onlyIn, this::newDecider);
+    /** Decisions share a read or a group only if their options are the same. */
+    Decider decider(AppendCall.Options options) {
+        return deciders.computeIfAbsent(
+                options, same -> new Decider(new DecisionCalls(this, same), loop::later, loop::inATurnOfItsOwn));
     }
 
-    private Decider newDecider(@Nullable UUID onlyIn) {
-        return new Decider(new DecisionCalls(this, onlyIn), loop::later, loop::inATurnOfItsOwn);
+    /** The limit starts calls that share a tag in their order, so this is where every append gets its place. */
+    @Override
+    void start(Call<?> call) {
+        if (call instanceof AppendCall append) tagOrder.enter(append);
+        dispatch(call);
     }
 
     @Override

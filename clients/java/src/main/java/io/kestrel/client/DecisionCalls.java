@@ -10,18 +10,15 @@ import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import java.util.List;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The calls that decisions make.
- *
- * @param onlyIn if it is set, they are sent to no other history
- */
-record DecisionCalls(ClusterRoute route, @Nullable UUID onlyIn) implements Store {
+/** The calls that decisions make. */
+record DecisionCalls(ClusterRoute route, AppendCall.Options options) implements Store {
+    /** A decision with no facts has no clause, and appends as it starts, like any append. Any other comes after its read. */
     @Override
     public void append(Group group, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
-        start(new AppendCall(route, group, abandons, deadlineNanos, receiver).withOwnPositions());
+        var call = new AppendCall(route, group, abandons, deadlineNanos, receiver);
+        if (group.clauses(0).isEmpty()) call.mode = options.mode();
+        start(call.withOwnPositions());
     }
 
     @Override
@@ -40,7 +37,7 @@ record DecisionCalls(ClusterRoute route, @Nullable UUID onlyIn) implements Store
     }
 
     private void start(Call<?> call) {
-        call.onlyIn = onlyIn;
+        call.onlyIn = options.onlyIn();
         route.startAtOnce(call);
     }
 }

@@ -199,6 +199,11 @@ abstract class Route implements Task.Owner {
         if (watch(task)) begin(task);
     }
 
+    /** Its first attempt. */
+    void start(Call<?> call) {
+        dispatch(call);
+    }
+
     /** Past the limit on calls. Its decision has had its wait, and what that has read would go stale in another. */
     final void startAtOnce(Call<?> call) {
         if (call.isValid() && watch(call)) call.start();

@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.decision.Decision;
+import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
@@ -99,6 +101,30 @@ class TagOrderTest {
         cluster.onAppend = cluster.log::append;
 
         assertThat(positionOf(hold.join())).isLessThan(positionOf(release.join()));
+    }
+
+    @Test
+    void norIsADecisionWithNoFactsWhetherOrNotItWaitsToStart() {
+        AsyncClient async = cluster.connectAndSettle().async();
+        var isFirst = new AtomicBoolean(true);
+        cluster.onAppend = group -> isFirst.getAndSet(false)
+                ? group.answerAll(new AppendResult.Refused("busy", Duration.ZERO))
+                : cluster.log.append(group);
+        List<CompletableFuture<Long>> positions = new ArrayList<>();
+        CompletableFuture.runAsync(
+                        () -> {
+                            for (int i = 0; i < 100; i++) {
+                                positions.add(async.decide(Decision.<String>toAppend(Event.of("Held", "seat:A1")))
+                                        .thenApply(outcome ->
+                                                positionOf(((Outcome.Accepted<String>) outcome).committed())));
+                                positions.add(async.append(Append.of(Event.of("Released", "seat:A1")))
+                                        .thenApply(TagOrderTest::positionOf));
+                            }
+                        },
+                        async.executor())
+                .join();
+
+        assertThat(positions).map(CompletableFuture::join).isSorted();
     }
 
     @Test
