@@ -37,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follow-ups on three whole nodes. */
 class FollowUpsTest {
@@ -193,6 +195,50 @@ class FollowUpsTest {
 
         awaitTotals(0, 1, 0, 0);
         await(() -> WholeNodes.VOTERS.stream().noneMatch(id -> warnings(id).contains("clock")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void alsoIfTheClocksHadDriftedApart(int seconds) {
+        append(hold("seat:A1", Duration.ofMinutes(30)));
+        nodes.clockErrors.put("n1", Duration.ofSeconds(-seconds));
+        nodes.clockErrors.put("n2", Duration.ofSeconds(-2L * seconds));
+        await(() ->
+                warnings("n2").contains("behind the other") && warnings("n3").contains("ahead of the other"));
+        letTheClocksBeCompared();
+
+        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.merge(id, AN_HOUR, Duration::plus));
+        letTheClocksBeCompared();
+
+        append(Append.of(Event.of("Viewed", "page")));
+        assertThat(events("page").getFirst().timestamp()).isBefore(Instant.now().plusSeconds(60));
+        awaitTotals(1, 0, 0, 0);
+    }
+
+    /** The log's time stands still meanwhile, and then leaps. */
+    @Test
+    void undoingAStepBackReleasesNoHoldEarly() {
+        Duration time = Duration.ofSeconds(3);
+        append(Append.of(Event.of("Viewed", "page")));
+        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, AN_HOUR.negated()));
+        letPass(time.plusSeconds(1));
+        long heldNanos = System.nanoTime();
+        append(hold("seat:A1", time));
+
+        nodes.clockErrors.clear();
+
+        awaitTotals(0, 1, 0, 0);
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
+    }
+
+    /** Nothing shows that a round has changed nothing. */
+    private static void letTheClocksBeCompared() {
+        letPass(Duration.ofMillis(1200));
+    }
+
+    private static void letPass(Duration time) {
+        long untilNanos = System.nanoTime() + time.toNanos();
+        await(() -> System.nanoTime() - untilNanos > 0);
     }
 
     private static Append hold(String seat, Duration time) {

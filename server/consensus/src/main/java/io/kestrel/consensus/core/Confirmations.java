@@ -15,6 +15,7 @@ final class Confirmations {
     private final Environment env;
     private final Campaign<?> campaign;
     private final Set<Long> bootsWithBarrier = new HashSet<>();
+    private boolean hasCommittedOne;
 
     Confirmations(Environment env, Campaign<?> campaign) {
         this.env = env;
@@ -29,11 +30,12 @@ final class Confirmations {
                         || bootsWithBarrier.contains(node.getValue().boot()));
         if (due.isEmpty()) return;
         Barrier barrier = env.rejoin().barrierFor(due);
-        if (bootsWithBarrier.isEmpty()) barrier = barrier.withUnprovenElectors(campaign.unprovenElectors());
+        if (!hasCommittedOne) barrier = barrier.withUnprovenElectors(campaign.unprovenElectors());
         List<Long> boots = due.values().stream().map(Incarnation::boot).toList();
         bootsWithBarrier.addAll(boots);
         env.raft().propose(campaign.term(), barrier, result -> {
-            if (!(result instanceof Completion.Succeeded)) boots.forEach(bootsWithBarrier::remove);
+            if (result instanceof Completion.Succeeded) hasCommittedOne = true;
+            else boots.forEach(bootsWithBarrier::remove);
         });
     }
 }

@@ -86,6 +86,7 @@ final class ClockFile {
     private final Supplier<MachineBoot> machine;
     private @Nullable Note saved;
     private volatile boolean agreed;
+    private volatile boolean farOff;
     private volatile long measuredUntil = NEVER;
     private final AtomicReference<Outages> outages = new AtomicReference<>(Outages.NONE);
 
@@ -127,7 +128,7 @@ final class ClockFile {
                 machine.get(),
                 new SteadyClock.Reading(read.millis(), read.heldBackMillis() - clock.setBackMillis()),
                 agreed,
-                clock.holdsStepsBack(),
+                clock.holdsStepsBack() && !farOff,
                 measuredUntil,
                 outages());
         try {
@@ -148,6 +149,15 @@ final class ClockFile {
     /** Whether most voters' clocks last showed this one's time. That is remembered until the machine reboots. */
     void setAgreed(boolean does) {
         agreed = does;
+    }
+
+    /** Whether the others have outvoted its time. Then no other process is to hold a step back to that. */
+    void setFarOff(boolean is) {
+        farOff = is;
+    }
+
+    boolean isFarOff() {
+        return farOff;
     }
 
     boolean hasAgreed() {

@@ -40,10 +40,10 @@ final class ClockReadings {
         readings.keySet().retainAll(voters);
     }
 
-    /** How many of the other clocks show that time too. */
+    /** How many of the other clocks show that time too, but for a drift. */
     long countNear(long millis, long nowNanos) {
         return readings.values().stream()
-                .filter(reading -> Math.abs(reading.millisAt(nowNanos) - millis) <= TOLERATED_MILLIS)
+                .filter(reading -> Math.abs(reading.millisAt(nowNanos) - millis) <= SteadyClock.LARGE_STEP_MILLIS)
                 .count();
     }
 

@@ -58,6 +58,7 @@ public final class ClusterClock implements AutoCloseable {
     private final Consensus consensus;
     private final PeerNetwork network;
     private final ClockReadings readings;
+    private final TimeLeaps leaps = new TimeLeaps();
     private final Loop loop;
 
     /** Apart, so that a hung disk does not stop the readings. */
@@ -72,7 +73,6 @@ public final class ClusterClock implements AutoCloseable {
     private final AtomicLong measuredElsewhereUntil = new AtomicLong(ClockFile.NEVER);
 
     private volatile boolean knowsTheOutages;
-    private volatile boolean wasOutvoted;
     private long roundsSinceConfirmed;
     private volatile boolean compared;
     private boolean hasLoggedStep;
@@ -120,7 +120,7 @@ public final class ClusterClock implements AutoCloseable {
         SteadyClock.Reading now = own.read();
         Encoder out = new Encoder()
                 .number(now.millis())
-                .number(now.heldBackMillis())
+                .number(file.isFarOff() ? 0 : now.heldBackMillis())
                 .flag(unmeasured)
                 .flag(isReliable())
                 .number(knowsTheOutages ? ClockFile.NOW : file.measuredUntil());
@@ -136,12 +136,12 @@ public final class ClusterClock implements AutoCloseable {
     }
 
     private boolean isBorneOut() {
-        return file.hasAgreed() || (consensus.confirmed() && !wasOutvoted);
+        return file.hasAgreed() || consensus.confirmed();
     }
 
     private boolean isOutvoted() {
         long ownMillis = own.read().millis();
-        return corrected(ownMillis) != ownMillis;
+        return Math.abs(corrected(ownMillis) - ownMillis) > SteadyClock.LARGE_STEP_MILLIS;
     }
 
     private long save() {
@@ -157,7 +157,17 @@ public final class ClusterClock implements AutoCloseable {
     /** Null until it is known whether this process began after one. */
     @Nullable
     Outages outages() {
-        return knowsTheOutages ? file.outages() : null;
+        if (!knowsTheOutages) return null;
+        noteLeap();
+        return file.outages();
+    }
+
+    private void noteLeap() {
+        synchronized (leaps) {
+            Outages leap = leaps.since(
+                    applied.head().timestampMillis(), millis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            if (!leap.equals(Outages.NONE)) file.changeOutages(leap::and);
+        }
     }
 
     long millis() {
@@ -237,17 +247,19 @@ public final class ClusterClock implements AutoCloseable {
         if (knowsTheOutages && !isUnmeasured) file.onMeasuring();
         if (2 * readings.countNear(own.read().millis(), System.nanoTime()) >= others) {
             file.setAgreed(true);
+            file.setFarOff(false);
         } else if (isOutvoted()) {
-            wasOutvoted = true;
+            // One that holds a step back may be the only one that has seen it.
+            if (own.read().heldBackMillis() == 0) file.setFarOff(true);
             file.setAgreed(false);
         }
     }
 
     /** Any majority has a voter that was up when the cluster last ran. From here on, a step is held back. */
     private void reviewOutages(int others) {
-        long nowMillis = Math.max(millis(), applied.head().timestampMillis());
         if (!knowsTheOutages && (2 * readings.count() >= others || roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS)) {
-            long until = Math.max(file.measuredUntil(), measuredElsewhereUntil.get());
+            long nowMillis = millis();
+            long until = Math.max(Math.min(file.measuredUntil(), own.read().millis()), measuredElsewhereUntil.get());
             if (until != ClockFile.NEVER && until < nowMillis - SteadyClock.LARGE_STEP_MILLIS) {
                 LOG.warn(
                         "No voter measured the last {} s, so they do not count towards the delays of follow-ups.",
@@ -256,7 +268,9 @@ public final class ClusterClock implements AutoCloseable {
             }
             knowsTheOutages = true;
         }
-        file.changeOutages(known -> known.until(nowMillis));
+        noteLeap();
+        file.changeOutages(
+                known -> known.until(Math.max(millis(), applied.head().timestampMillis())));
     }
 
     private void reviewStep() {
@@ -305,7 +319,8 @@ public final class ClusterClock implements AutoCloseable {
                     boolean holdsBack = in.hasMore() && in.number() > 0;
                     boolean unmeasured = in.hasMore() && in.flag();
                     boolean reliable = in.hasMore() && in.flag();
-                    measuredElsewhereUntil.accumulateAndGet(in.hasMore() ? in.number() : ClockFile.NOW, Math::max);
+                    measuredElsewhereUntil.accumulateAndGet(
+                            in.hasMore() ? Math.min(in.number(), millis) : millis, Math::max);
                     if (in.hasMore()) file.changeOutages(Outages.readFrom(in)::and);
                     if (unheard.remove(voter.id()) && (holdsBack || (isUnmeasured && reliable))) own.holdBackTo(millis);
                     if (unmeasured && isReliable() && millis - own.read().millis() > SteadyClock.LARGE_STEP_MILLIS)

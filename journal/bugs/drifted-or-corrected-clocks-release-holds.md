@@ -1,0 +1,19 @@
+# Clocks that had drifted, or were corrected, released holds early
+
+**Found by** an independent check of operations, with a library that moves a process's clock.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Two of three clocks were 2 s off. A step of an hour on all three was believed. | [An earlier fix](clocks-trust-the-wrong-witness.md) let an outvoted clock take any step for a correction. | A confirmed voter holds every large step back, and accepts it once the others' time agrees. One that was over 30 s off tells no other process to hold back to its time. |
+| All clocks stepped back an hour. A hold of 40 s was made 50 s later, and was released as soon as they were corrected. | The log's time stood still, and then leapt. Undoing a step back is by design no step. | `TimeLeaps` notes that leap as [an outage](clock-step-during-a-reboot.md), which counts towards no follow-up. |
+
+Letting the time run on through a step back was weighed and dropped. That step is just as often the correction of clocks
+that were ahead, and the log would then stay ahead for good.
+
+**Tests.** `FollowUpsTest.alsoIfTheClocksHadDriftedApart` and `undoingAStepBackReleasesNoHoldEarly`, both seen to fail
+without the fix.
+
+**Cost.** A follow-up from before the step back is late by as long as the log's time stood still.
+
+**Left.** A process knows only the time that it has seen itself. So a leap goes unnoticed by a leader that started after
+the step back, until a voter that is older tells it, within half a second.

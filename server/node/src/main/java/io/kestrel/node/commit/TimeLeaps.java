@@ -1,0 +1,29 @@
+package io.kestrel.node.commit;
+
+import io.kestrel.node.followup.Outages;
+
+/**
+ * Notices when a step back of the clocks is undone. That is not held back, so the log's time leaps, and a hold that was made
+ * meanwhile has not lasted through the leap.
+ */
+final class TimeLeaps {
+    /** The voters' median can move by as much when nothing is wrong. */
+    private static final long LEAST_MILLIS = 1000;
+
+    private long highestOffsetMillis = Long.MIN_VALUE;
+    private long lastOffsetMillis;
+    private long lastStampMillis;
+
+    /** @param loggedMillis the log's time, read before the voters' */
+    Outages since(long loggedMillis, long votersMillis, long monotonicMillis) {
+        long offsetMillis = votersMillis - monotonicMillis;
+        long regainedOffsetMillis = Math.min(offsetMillis, highestOffsetMillis);
+        Outages leap = regainedOffsetMillis > lastOffsetMillis + LEAST_MILLIS
+                ? Outages.of(lastStampMillis, monotonicMillis + regainedOffsetMillis)
+                : Outages.NONE;
+        highestOffsetMillis = Math.max(highestOffsetMillis, offsetMillis);
+        lastOffsetMillis = offsetMillis;
+        lastStampMillis = Math.max(loggedMillis, votersMillis);
+        return leap;
+    }
+}
