@@ -24,6 +24,20 @@ A check of that fix found that in format 4 a resend with no trace still missed a
 first served one in format 5. Equal events with the same UUIDs, another condition and another trace pass for a resend of
 one from before format 5.
 
-**Still open.** The log has no events of a declined append, so one that was declined under an earlier key is known only
-by its first trace. Going by the UUID alone would decline every later request with it. Two attempts that overlap during
-an upgrade can get different keys.
+**Attempts that overlap during an upgrade** got different keys, and a declined one was known only by its first trace.
+
+| Option | Verdict |
+|---|---|
+| The untraced key at once | A plain resend to a node of `d09e3105` would be stored twice. |
+| A further clause against its own events | An event with only busy tags would conflict for ever. |
+| **Each attempt first claims its key in the log** (`ResendClaims`) | Chosen. It needs only `abandon`, which an earlier leader has. |
+
+That costs each such append a closed key, a commit and a fresh read more, until the cluster writes format 5. Not measured.
+
+`d09e3105` claims nothing, and the log has no events of what it declined. Going by the UUID alone would decline every later
+request with it. So a traced request passes for a resend if it also has the declined tag, and no later `after`. That errs
+towards a false Declined, which stores nothing. Three new tests of `UmaDbTest`, from `twoAttemptsThatOverlap…` on, failed without these.
+
+**Still open.** An attempt that is still inside a node of `d09e3105` commits although a resend with another trace has
+overtaken it. Nobody else can know its key, and an earlier leader asks nobody. `anAttemptThatIsStillInANodeOfThePreviousReleaseIsStoredOnce`
+is expected to fail. What such a node declined is not known to a resend with no trace at all.

@@ -66,6 +66,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A list of events behind a lock, with tiny pages and a few levers for the tests of the servers. */
@@ -90,6 +91,9 @@ public final class MemoryStore implements EventStore, Administration {
     /** Appends whose first event has the type "Held" wait for this. */
     final CompletableFuture<Void> release = new CompletableFuture<>();
 
+    /** Makes the next append wait for {@link #release} too. */
+    final AtomicBoolean holdsNextAppend = new AtomicBoolean();
+
     final Queue<AppendResult> nextAnswers = new ConcurrentLinkedQueue<>();
 
     volatile long readNanos;
@@ -113,6 +117,13 @@ public final class MemoryStore implements EventStore, Administration {
 
     private final List<StoredEvent> log = new ArrayList<>();
     private final Map<String, Committed> keys = new HashMap<>();
+    private final Map<String, AppendResult.Declined> closedKeys = new HashMap<>();
+
+    synchronized AppendResult close(String key, AppendResult.Reason reason) {
+        if (keys.get(key) instanceof Committed earlier) return new Committed(earlier.first(), earlier.last(), true);
+        var answer = new AppendResult.Declined(reason, head(), false);
+        return Objects.requireNonNullElse(closedKeys.putIfAbsent(key, answer.asDuplicate()), answer);
+    }
 
     synchronized List<StoredEvent> events() {
         return List.copyOf(log);
@@ -146,6 +157,10 @@ public final class MemoryStore implements EventStore, Administration {
         AppendResult forced = nextAnswers.poll();
         if (forced == null) forced = ready ? forcedAnswer : notReady().asRefusal();
         if (forced != null) return CompletableFuture.completedFuture(group.answerAll(forced));
+        Append first = group.members().getFirst();
+        if (first.isAbandon())
+            return CompletableFuture.completedFuture(List.of(close(first.key(), new AppendResult.Abandoned())));
+        if (holdsNextAppend.getAndSet(false)) return release.thenApply(_ -> commit(group));
         return switch (group.members().getFirst().events().getFirst().type()) {
             case "Held" -> release.thenApply(_ -> commit(group));
             case "Stall" -> {
@@ -205,14 +220,16 @@ public final class MemoryStore implements EventStore, Administration {
             return release.thenApply(_ -> new KeyLookup(Position.START, null));
         }
         Committed committed = keys.get(key);
-        return snapshot(consistency, caller).thenApply(snapshot -> new KeyLookup(snapshot.head(), committed));
+        AppendResult.Declined closed = closedKeys.get(key);
+        return snapshot(consistency, caller).thenApply(snapshot -> new KeyLookup(snapshot.head(), committed, closed));
     }
 
     @Override
     public synchronized CompletableFuture<List<String>> keys(
             String family, String start, int limit, Consistency consistency, Caller caller) {
         return snapshot(consistency, caller)
-                .thenApply(_ -> keys.keySet().stream()
+                .thenApply(_ -> Stream.concat(keys.keySet().stream(), closedKeys.keySet().stream())
+                        .sorted()
                         .filter(key -> key.startsWith(family + start))
                         .limit(limit)
                         .toList());
@@ -433,6 +450,7 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     private AppendResult commit(Append append, List<Clause> clauses) {
+        if (closedKeys.get(append.key()) instanceof AppendResult.Declined closed) return closed;
         for (int i = 0; i < clauses.size(); i++) {
             Clause clause = clauses.get(i);
             if (clause.after().isAfter(head())) {

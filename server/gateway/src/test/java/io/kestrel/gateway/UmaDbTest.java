@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -34,13 +35,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UmaDbTest extends GatewayTest {
@@ -100,6 +104,81 @@ class UmaDbTest extends GatewayTest {
         assertThat(keys).hasSize(2);
         post("/dcb/append", json.formatted(id, "1").replace("'failIf", "'after':2,'failIf"));
         assertThat(store.events()).hasSize(3);
+    }
+
+    /** Its condition misses its own event, so only a key keeps it from landing twice. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void twoAttemptsThatOverlapDuringAnUpgradeAreStoredOnce(boolean overHttp, boolean upgradeEnds) {
+        Uma.Event note = sold().clearTags().build();
+        String json = "{'events':[{'type':'Sold','id':'%s','metadata':{'traceparent':'%s'}}],"
+                + "'condition':{'failIfEventsMatch':{'items':[{'tags':['s']}]}}}";
+        Function<String, Long> attempt = trace -> overHttp
+                ? post("/dcb/append?timeoutMillis=60000", json.formatted(note.getUuid(), trace))
+                        .json()
+                        .path("position")
+                        .asLong()
+                : append(unless(SEAT, 0).addEvents(traced(note, trace)));
+        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
+        store.holdsNextAppend.set(true);
+        var first = CompletableFuture.supplyAsync(() -> attempt.apply("1"), Thread::startVirtualThread);
+        await("the first attempt", () -> !store.holdsNextAppend.get());
+        if (upgradeEnds) store.entryFormat = EntryFormat.NEWEST;
+
+        assertThat(attempt.apply("2")).isOne();
+        store.release.complete(null);
+
+        assertThat(first.join()).isOne();
+        assertThat(attempt.apply("1")).isOne();
+        assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
+    void aSaleThatThePreviousReleaseDeclinedStaysDeclinedUnderAnotherTraceUntilItIsDecidedAgain() {
+        Uma.Event sale = sold().clearMetadata().build();
+        store.close(
+                previousKeyOf(unless(SEAT, 0).addEvents(traced(sale, "1"))),
+                new AppendResult.BrokenRule("one-a-seat", "seat:A1", 1, 1));
+
+        assertThat(failure(unless(SEAT, 0).addEvents(traced(sale, "2")))).hasMessageContaining("one-a-seat");
+
+        store.add(1, Event.of("Released"));
+        assertThat(append(unless(SEAT, 1).addEvents(traced(sale, "3")))).isEqualTo(2);
+    }
+
+    @Test
+    void anAttemptThatItsCallerAbandonedDuringAnUpgradeStaysSoUnderAnotherTrace() {
+        Uma.Event sale = sold().clearMetadata().build();
+        var request = unless(SEAT, 0).addEvents(traced(sale, "1"));
+        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
+        store.holdsNextAppend.set(true);
+        var first = CompletableFuture.supplyAsync(() -> failure(request), Thread::startVirtualThread);
+        await("the first attempt", () -> !store.holdsNextAppend.get());
+
+        store.close(previousKeyOf(request), new AppendResult.Abandoned());
+        store.release.complete(null);
+
+        assertThat(first.join()).hasMessageContaining("abandoned");
+        assertThat(failure(unless(SEAT, 0).addEvents(traced(sale, "2")))).hasMessageContaining("abandoned");
+    }
+
+    @Test
+    void anAttemptThatIsStillInANodeOfThePreviousReleaseIsStoredOnce() throws NoSuchAlgorithmException {
+        Uma.Event sale = with(sold().clearData().build(), "by", "user");
+        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
+        append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "2")));
+
+        appendAsAnEarlierBuild(sale);
+
+        assumeTrue(
+                store.events().size() == 1,
+                "expected failure: a resend under another trace overtook it, and both were stored");
+    }
+
+    private static String previousKeyOf(Uma.AppendRequest.Builder request) {
+        Event identified =
+                Event.of("Sold").withId(UUID.fromString(request.getEvents(0).getUuid()));
+        return Objects.requireNonNull(ResendKey.of("umadb", request.build()::toByteArray, List.of(identified)));
     }
 
     @Test

@@ -31,6 +31,7 @@ public final class TracedResend {
      * @param ofWholeRequest the {@link ResendKey} that earlier releases give it
      * @param asStored the events with what the node adds to them
      * @param onlyConditional whether it has a condition and no tracking position
+     * @param after that of its condition, if it has one
      * @param rest what the request holds beside its events
      */
     public record Keyless(
@@ -38,6 +39,7 @@ public final class TracedResend {
             List<Event> events,
             List<Event> asStored,
             boolean onlyConditional,
+            Position after,
             Supplier<byte[]> rest) {}
 
     private volatile OptionalLong upgradeSeenNanos = OptionalLong.empty();
@@ -55,37 +57,56 @@ public final class TracedResend {
      * may get the resend, or if the log has it for this attempt or another.
      */
     String keyFor(Call call, Keyless append) {
-        if (earlierKey(call, append) instanceof String used) return used;
-        // After that read, this node knows of any upgrade under which an earlier attempt committed.
-        int format = call.entryFormat();
-        if (format >= EntryFormat.EXTENDED_RECORDS && upgradeSeenNanos.isEmpty())
-            upgradeSeenNanos = OptionalLong.of(System.nanoTime());
-        boolean isUntracedInFour = isPossible(append.events) && !append.onlyConditional;
-        boolean keepsEarlierKey =
-                format < (isUntracedInFour ? EntryFormat.CHAINED_ENTRIES : EntryFormat.EXTENDED_RECORDS);
+        boolean isUpgraded = call.entryFormat() >= EntryFormat.EXTENDED_RECORDS;
+        if (isUpgraded && upgradeSeenNanos.isEmpty()) upgradeSeenNanos = OptionalLong.of(System.nanoTime());
         String untraced = Objects.requireNonNull(
                 ResendKey.of("untraced", () -> untraced(append.events, append.rest.get()), append.events));
-        return keepsEarlierKey && !isSettled(call, untraced) ? append.ofWholeRequest : untraced;
-    }
-
-    /** The whole request's key begins with its protocol and its first UUID, whatever the trace. */
-    private @Nullable String earlierKey(Call call, Keyless append) {
-        boolean hasSettled =
-                upgradeSeenNanos.isPresent() && System.nanoTime() - upgradeSeenNanos.getAsLong() > SETTLING_NANOS;
+        // The whole request's key begins with its protocol and its first UUID, whatever the trace.
         String own = append.ofWholeRequest;
         int idAt = own.indexOf(':') + 1;
+        var claims =
+                new ResendClaims(call, own.substring(0, idAt), own.substring(idAt, own.lastIndexOf(':')), untraced);
+        List<String> alike = earlierKeysAndClaims(call, claims);
+        if (isUpgraded && alike.isEmpty()) return untraced;
+        if (!alike.isEmpty() && claims.isFinal(own)) return own;
+        for (String key : alike) {
+            if (differsOnlyInItsTrace(call, key, append.asStored)) return key;
+        }
+        if (isSettled(call, untraced)) return untraced;
+        for (String key : alike) {
+            if (mayHaveDeclined(call, key, append)) return key;
+        }
+        boolean isUntracedInFour = isPossible(append.events) && !append.onlyConditional;
+        return claims.choose(
+                isUntracedInFour && call.entryFormat() >= EntryFormat.CHAINED_ENTRIES ? untraced : own, isUpgraded);
+    }
+
+    /** Another attempt may have closed the key to make way for one that they share. If so, {@link #keyFor} now gives that. */
+    public static boolean isAbandoned(AppendResult answer) {
+        return answer instanceof AppendResult.Declined declined && declined.reason() instanceof AppendResult.Abandoned;
+    }
+
+    private List<String> earlierKeysAndClaims(Call call, ResendClaims request) {
+        boolean hasSettled =
+                upgradeSeenNanos.isPresent() && System.nanoTime() - upgradeSeenNanos.getAsLong() > SETTLING_NANOS;
         List<String> alike = call.keys(
-                own.substring(0, idAt),
-                own.substring(idAt, own.lastIndexOf(':') + 1),
+                request.family(),
+                request.id(),
                 MOST_COMPARED,
                 hasEveryEarlierKey ? Consistency.ANY : Consistency.FRESH);
         if (hasSettled) hasEveryEarlierKey = true;
-        if (alike.isEmpty()) return null;
-        if (isSettled(call, own)) return own;
-        return alike.stream()
-                .filter(key -> differsOnlyInItsTrace(call, key, append.asStored))
-                .findFirst()
-                .orElse(null);
+        return alike;
+    }
+
+    /**
+     * The log has no events of a declined append, and an earlier release claims nothing. So a traced request with its first UUID and its
+     * tag passes for it, unless it rests on a later read.
+     */
+    private static boolean mayHaveDeclined(Call call, String key, Keyless append) {
+        return isPossible(append.events)
+                && call.lookUpBeyondScope(key).declined() instanceof AppendResult.Declined declined
+                && !append.after.isAfter(declined.position())
+                && append.events.stream().anyMatch(event -> event.tags().contains(declined.tag()));
     }
 
     /** If not even the trace differs, the condition did, and this is another request. */

@@ -46,7 +46,8 @@ final class DcbRoutes {
         Append append = request.json(DcbRoutes::append);
         if (keyOf(request, append, call) instanceof String key) append = append.withKey(key);
         // A caller's own key says which request this is, whatever its events look like.
-        AppendResult answer = request.idempotencyKey() == null ? settleKeyless(append, call) : call.settle(append);
+        AppendResult answer =
+                request.idempotencyKey() == null ? settleKeyless(request, append, call) : call.settle(append);
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {
             HttpAnswers.send(response, answer, append.key());
@@ -59,8 +60,10 @@ final class DcbRoutes {
         }));
     }
 
-    private static AppendResult settleKeyless(Append append, Call call) {
+    private static AppendResult settleKeyless(Request request, Append append, Call call) {
         AppendResult answer = call.settle(append);
+        if (TracedResend.isAbandoned(answer) && keyOf(request, append, call) instanceof String shared)
+            answer = call.settle(append.withKey(shared));
         if (answer instanceof AppendResult.Conflict conflict
                 && conflict.cause() instanceof AppendResult.BrokenClause broken
                 && TracedResend.find(call, append.events(), () -> firstBreaking(append, broken, call))
@@ -89,6 +92,7 @@ final class DcbRoutes {
                 append.events(),
                 append.events(),
                 !clauses.isEmpty(),
+                clauses.isEmpty() ? Position.START : clauses.getFirst().after(),
                 () -> clauses.isEmpty() ? new byte[0] : bytesOf(clauses.getFirst())));
     }
 

@@ -31,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class UmaAppend {
     private final Call call;
     private final List<Event> events;
-    private final String key;
+    private final Uma.AppendRequest request;
     private final @Nullable Tracking tracking;
     private @Nullable Clause condition;
+    private String key;
 
     UmaAppend(Uma.AppendRequest request, Call call) {
         FromWire.requireKnownFields(request);
@@ -48,6 +49,7 @@ final class UmaAppend {
         this.condition = request.hasCondition() ? UmaWire.clause(request.getCondition()) : null;
         // Before anything is done with them whose cost only the limits bound.
         if (!events.isEmpty()) Limits.validate(Append.of(events));
+        this.request = request;
         this.key = keyFor(request);
     }
 
@@ -60,6 +62,7 @@ final class UmaAppend {
                 events,
                 tracking == null ? events : tracking.stamp(events),
                 condition != null && tracking == null,
+                request.hasCondition() ? UmaWire.clause(request.getCondition()).after() : Position.START,
                 () -> request.toBuilder().clearEvents().build().toByteArray()));
     }
 
@@ -110,7 +113,11 @@ final class UmaAppend {
                 }
                 case AppendResult.Refused refused ->
                     throw new UnavailableException(refused.reason(), refused.retryAfter());
-                case AppendResult.Declined declined -> throw UmaWire.declined(declined);
+                case AppendResult.Declined declined -> {
+                    String closed = key;
+                    if (TracedResend.isAbandoned(declined)) key = keyFor(request);
+                    if (key.equals(closed)) throw UmaWire.declined(declined);
+                }
                 case AppendResult.Unknown unknown -> throw UmaWire.unknown(unknown.reason(), key);
                 case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
             }
