@@ -23,5 +23,19 @@ first to use one. A key that has been used stays global. That costs a fresh look
 no keys are reserved. `ScopeLeaksTest.onlyItsOwnersCanUseUpAReservedKeyButAnyTokenCanResend` needs the option, so it was
 not seen to fail.
 
-**Still open.** A key that nobody has reserved is anyone's. A token that guesses the key, tag and bound of another's
-declined limit sees that balance.
+**The balance of a guessed limit.** A token that guessed the key, tag and bound of another's declined limit saw its balance.
+Keeping the limit's types in the log would not help keys that are closed already. Comparing the stored balance with that of
+the sender's own limit would let it try numbers. So it is shown only the latter, at the same position (`OwnBalance`), which
+for a resend is the same. That costs such a resend a count. `aGuessedLimitShowsNoBalanceOfOtherTypes…` failed without it.
+
+**Still open.** A key that nobody has reserved is anyone's (`aKeyThatNobodyHasReservedIsSafeFromAnotherService`, expected to
+fail). Nothing that the store has tells the mailer's `abandon order-17` from its `abandon mail-17`, so each default gives
+something up:
+
+| Default | What it gives up |
+|---|---|
+| A scoped token's closing binds only its own types | Closing is no longer global, and a successor with a wider scope can commit what was abandoned. |
+| A token owns the keys that begin with its name | Its successor is forbidden to resend an append that is still in doubt. |
+| A scoped token may be first only with UUIDs and its `--own-keys` | Every scoped program that chooses keys stops at the upgrade. An order's UUID can still be read and used. |
+| Only `abandon` is restricted | Nothing is gained: an append with a past deadline closes the key too, and any other uses it up. |
+| A prefix belongs to the scope that first commits under it | `order-17-mail` is refused, and a hostile token can take prefixes first. |

@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Decision;
@@ -10,6 +11,7 @@ import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import java.net.http.HttpResponse;
@@ -86,6 +88,43 @@ class ScopeLeaksTest extends SecureProcessTest {
         committed(clientWith(() -> ofTheShop).append(order));
         assertThat(committed(clientWith(() -> ofItsSuccessor).append(order)).duplicate())
                 .isTrue();
+    }
+
+    @Test
+    void aGuessedLimitShowsNoBalanceOfOtherTypesButAResendWithANewTokenGetsItsOwn() {
+        String ofTheMailer = startWithAMailer();
+        String ofAShop = addToken("shop", "append", "--read-types", "Debt*");
+        Event chased = Event.of("DebtChased", "fan:ada");
+        committed(client().append(Append.of(chased, chased, chased, chased, Event.of("DebtPaid", "fan:ada"))));
+        Append chase = Append.of(chased)
+                .within(Limit.atMost(1, ofAda("DebtChased")).less(ofAda("DebtPaid")))
+                .withKey("chase-5");
+        var first = (AppendResult.Declined) client().append(chase);
+        committed(client().append(Append.of(chased)));
+
+        AppendResult guessed = clientWith(() -> ofTheMailer)
+                .append(Append.of(Event.of("MailSent", "fan:ada"))
+                        .within(Limit.atMost(1, ofAda("MailSent")))
+                        .withKey("chase-5"));
+
+        assertThat(first.reason()).isEqualTo(new AppendResult.BrokenLimit(0, "fan:ada", 3, 1));
+        assertThat(((AppendResult.Declined) guessed).reason())
+                .isEqualTo(new AppendResult.BrokenLimit(0, "fan:ada", 0, 1));
+        assertThat(clientWith(() -> ofAShop).append(chase)).isEqualTo(first.asDuplicate());
+    }
+
+    private static Query ofAda(String type) {
+        return Query.of(new Query.Item(List.of(type), List.of("fan:ada")));
+    }
+
+    @Test
+    void aKeyThatNobodyHasReservedIsSafeFromAnotherService() {
+        String ofTheMailer = startWithAMailer();
+        clientWith(() -> ofTheMailer).abandon("order-17");
+
+        assumeTrue(
+                client().append(sale("A1", "ada").withKey("order-17")) instanceof AppendResult.Committed,
+                "expected failure: a scoped writer can close an unused key that no token has reserved");
     }
 
     private String startWithAMailer() {

@@ -9,6 +9,7 @@ import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  * one is. No method blocks.
  */
 record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
+    /** Not Refused, since its key may be closed. */
+    private static final AppendResult NO_ANSWER_NOW =
+            new AppendResult.Unknown("this node cannot give the answer now; send the append again with the same key");
+
     /** As {@link AdmissionControl#append}. It throws only before the store has the group. */
     CompletableFuture<List<AppendResult>> append(FlatGroup group) {
         ScopeCheck.require(permit, group);
@@ -143,8 +148,24 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
             if (answers.size() == 1 && answers.getFirst() instanceof Committed) return outcome;
             List<AppendResult> shown = new ArrayList<>(answers.size());
             for (AppendResult answer : answers) shown.add(withoutSecrets(answer, group, shown.size()));
-            return withoutForeignBalances(shown);
+            return withOwnBalances(shown, group).thenCompose(_ -> withoutForeignBalances(shown));
         });
+    }
+
+    /** Changes the list in place, one read after another. */
+    private CompletableFuture<Void> withOwnBalances(List<AppendResult> answers, FlatGroup group) {
+        CompletableFuture<Void> changed = done();
+        for (int each = 0; each < answers.size(); each++) {
+            int member = each;
+            if (answers.get(member) instanceof Declined closed
+                    && closed.duplicate()
+                    && closed.reason() instanceof AppendResult.BrokenLimit broken
+                    && limitLike(broken, group, member) instanceof Limit own)
+                changed = changed.thenCompose(_ -> OwnBalance.in(closed, broken, own, admission.store(), caller))
+                        .exceptionally(_ -> NO_ANSWER_NOW)
+                        .thenAccept(shown -> answers.set(member, shown));
+        }
+        return changed;
     }
 
     private CompletableFuture<List<AppendResult>> withoutForeignBalances(List<AppendResult> answers) {
@@ -157,10 +178,7 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
                 .handle((visible, failure) -> answers.stream()
                         .map(answer -> {
                             if (!(ruleOfTheBalanceIn(answer) instanceof String rule)) return answer;
-                            // Not Refused, since its key may be closed.
-                            if (failure != null)
-                                return new AppendResult.Unknown(
-                                        "this node cannot give the answer now; send the append again with the same key");
+                            if (failure != null) return NO_ANSWER_NOW;
                             return visible.contains(rule) ? answer : ((Declined) answer).withoutBalance();
                         })
                         .toList());
@@ -201,17 +219,25 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
 
     /** The log does not keep a declined append's types. But a resend names the balance that stood in its way. */
     private static boolean couldCause(Declined closed, FlatGroup group, int member) {
-        if (closed.reason() instanceof AppendResult.BrokenLimit broken) {
-            for (int limit = group.firstLimit(member); limit < group.endOfLimits(member); limit = group.end(limit)) {
-                if (group.atMost(limit) == broken.atMost()
-                        && Decoded.limit(group, limit).tag().equals(broken.tag())) return true;
-            }
-            return false;
-        }
+        if (closed.reason() instanceof AppendResult.BrokenLimit broken) return limitLike(broken, group, member) != null;
         for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
             if (Decoded.item(group, event).tags().contains(closed.tag())) return true;
         }
         return false;
+    }
+
+    /** The member's limit with that tag and bound. Of several, the one with that number. */
+    private static @Nullable Limit limitLike(AppendResult.BrokenLimit broken, FlatGroup group, int member) {
+        Limit found = null;
+        int number = 0;
+        for (int limit = group.firstLimit(member); limit < group.endOfLimits(member); limit = group.end(limit)) {
+            if (group.atMost(limit) == broken.atMost() && (found == null || number == broken.limit())) {
+                Limit decoded = Decoded.limit(group, limit);
+                if (decoded.tag().equals(broken.tag())) found = decoded;
+            }
+            number++;
+        }
+        return found;
     }
 
     /** Reads those events, a page at a time. */
