@@ -177,9 +177,11 @@ Each verdict is that of a reader who did not write the change, unless it says ot
 | Test | What changed | Verdict |
 |---|---|---|
 | `UnheardTest`, `WholeOrRefusedTest`, `test_histories.py`, `HistoryScenarios`, `BarePositionTest`, `CutOffSubscriptionTest`, `RejoinRulesTest` | More cases, and expected failures became demands | Stricter |
-| `FrontsTest.aFrontThatAgrees…` | After the leader shed part of its burst on starved cores, it resends what is refused as overloaded | **Looser, and not restored** |
+| `FrontsTest.aFrontThatAgrees…` | After the leader shed part of its burst on starved cores, it resent what was refused as overloaded | Restored, with [a fix](bugs/commits-rested-on-one-index.md). Not reviewed |
 | `FrontsTest`, `DisputedIndexTest` | They had lost their assertions on the status | Mended |
-| `Groups.throughAFront` | A front's counts are compared, and no longer adopted | **Looser.** Its mend compares a computation with itself. |
+| `Groups.throughAFront` | A front's counts are compared, and no longer adopted | Each count that a front sends is now held against the model's. Not reviewed |
+| `CheckProgressTest`'s expected failure | Replaced by `CostlyAppendsSettleTest`, since the fix lies outside its model | Not reviewed |
+| `ReadCostTest`, the log's `SickDiskTest` | Their old limits are back, as expected failures | Not reviewed |
 | The fault run's `recoversWithin` | It mends the bucket if any voter waits for it | **Looser, and not restored** |
 | `NewHistoryTest` | It forges its uncommitted sale, since a leader with no follower writes nothing | **Narrower** |
 | `EarlierReleasesTest` | It makes the archive's `.kestrel` first | It covers more, but needs the new manual step |

@@ -20,7 +20,7 @@ Only the leader's own findings are ever judged, and only once a second index agr
   The window is built from the appends, not from an index.
 - A closed key and a rule take no position, so two sound indexes can differ on those at one position. That is no
   dispute. The findings are made again, and nothing commits until they agree.
-- If enough voters for a majority answer that they cannot check, the leader goes on alone after a second, and warns.
+- If enough voters for a majority answer that they cannot check, the leader goes on alone, and warns.
   Silence is not enough, or two paused followers would commit what neither had checked.
 
 ## Options that lost
@@ -79,6 +79,23 @@ disputes now enter their forged files in the record, or no start would let them 
 It costs an audit of the whole index at the upgrade from `d09e3105`. Each merge reads its inputs and outputs once more.
 Each flush and each merged table costs a small synced file. A folder that was copied without its times has its index
 read once.
+
+## Four faults of the first fix
+
+All were found by reading, except the last.
+
+- **Commits paused for one to four seconds when the last other voter lost its index.** The leader waited a second for any
+  voter that could not check, and a voter called itself stuck only after three. Now the voter decides (`IndexLag`): a lost
+  index is not waited for, and a starting or stuck one for a second. So a starved voter is done without sooner.
+  `IndexLagTest` is new with that class, and was not seen to fail.
+- **A leader whose index lacked a rule started no audit,** and the appends under that rule hung. A difference in the rules
+  always passed for a change between two heads. An opinion now names its head, and it is a dispute if the leader had the
+  same rules there. `DisputedIndexTest.aLeaderWhoseIndexLacksARuleIsAuditedToo` was seen to fail. An opinion has 16 bytes more.
+- **One token's slow questions could fill the room for all unanswered ones.** Quick ones now have their own, and a token may
+  hold only as much as is free. `ConfirmerTest` needs the new constructor, and was not seen to fail.
+- **A burst with nothing behind it was shed,** so `FrontsTest` had been made to resend. Findings that are sent back now pass
+  through the fair queue, and counted there as new work. They no longer do, and the test resends nothing.
+  `FairPoolTest.aBurstIsNotShed…` was seen to fail.
 
 ## What stays open
 

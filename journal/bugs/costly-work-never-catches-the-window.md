@@ -18,4 +18,13 @@ tag has moved. From format 5, a postponed row says when it first fell due. A ran
 
 **Cost.** The serial step checks each waiting append against each slice, where it checked it once against those that were left.
 
-**Open.** `CheckProgressTest.itNeedsFewMoreAttemptsThanTheWholeCountTakesTimeouts` is still expected to fail.
+## Rivals on many balances
+
+An append was sent back for ever while rivals kept changing more of its balances than the serial step judges again. After
+three rounds it now reserves its tags, and rivals are refused as overloaded until it is judged (`TagReservation`). A longer
+serial step lost, since it would stop every writer. Keeping each tag's headroom lost, since it fails near the limits.
+
+`CostlyAppendsSettleTest.anAppendIsJudgedThoughRivals…` ran out of its 60 s without the fix, and takes 6 s.
+
+The price is that one writer can have others' appends to its ruled tags refused for five seconds in twenty. Follow-ups are
+never kept out, and an append whose moved balances take over five seconds to count still waits for its rivals to pause.

@@ -49,6 +49,6 @@ against a plain scan. `ManyBalancesTest` sells the most tags under three rules, 
   on no findings.
 - The events of a follow-up land together, so they cannot go in pieces. A leader that is too small for one does not
   hand over by itself.
-- If rivals keep writing to tags with over about 130,000 balances in all, the append or follow-up waits until they pause.
+- Rivals on over about 130,000 balances kept it waiting, [until it could reserve its tags](costly-work-never-catches-the-window.md).
 - The later members of a group keep all their balances, so such a group can still be refused for its size.
 - A log with gigabytes of rules still needs that much memory.

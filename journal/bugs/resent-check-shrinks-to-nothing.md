@@ -23,8 +23,19 @@ round in that same way.
 
 The tester's script allows 30 s, and **still fails** on busy cores: a stretch of 700 events takes about as long as its whole timeout, so it needs
 some 1,700 attempts. Allowed 240 s, it settled twice, in 160 and 229 s. The build before did not, in two runs beside those.
-`CheckProgressTest.itNeedsFewMoreAttemptsThanTheWholeCountTakesTimeouts` shows that in a model, and is expected to fail.
 
 ## Cost
 
 About one attempt in three is spent on a stretch that is too long.
+
+## The second fix
+
+No choice of stretches helps while each attempt pays for asking again. So the check of a resend gets five seconds,
+whatever its caller's timeout, and another voter's confirmation is part of that (`ResentChecks`). Its caller is refused on
+time, and later resends wait for the running check. A voter keeps a slow count for ten seconds, for the resend's question.
+
+`CostlyAppendsSettleTest.aConditionIsCountedBetweenItsResendsToo` was refused 40 times in 82 s without it, and settles in
+5 s. It replaces the expected failure of `CheckProgressTest`, whose model ended each count with its attempt.
+
+It costs up to five seconds of a long walk for a caller that has gone. The last attempt must still have time for the
+events that have come since.

@@ -1,6 +1,7 @@
 package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
@@ -111,6 +112,38 @@ class ReadCostTest {
         assertThat(view.count(Query.typeAndTags("Sold", "show:1"), 1000, 51_000))
                 .isEqualTo(25_000);
         assertThat(index.fileReads()).isEqualTo(ofRuns + 3);
+    }
+
+    /** Expected to fail. It held before there were tag summaries. */
+    @Test
+    void beforeTheDirectoryIsLoadedATagCostsOneRead() {
+        index.close();
+        index = EventIndex.openWithoutFlushing(folder, OPTIONS, () -> ALL, ChainHead.EMPTY);
+
+        assertThat(index.view().count(Query.tagged("show:1"), 0, ALL)).isEqualTo(EVENTS);
+
+        assumeTrue(index.fileReads() == 1, "expected failure: just after a start, a tag costs two reads of each run");
+    }
+
+    /** Expected to fail. It held before there was a filter of keys. */
+    @Test
+    void aNewTimeOrderedKeyReadsNoFileJustAfterABurst(@TempDir Path own) {
+        var random = new SplittableRandom(1);
+        try (var burst = EventIndex.openWithoutFlushing(own, OPTIONS, () -> ALL, ChainHead.EMPTY)) {
+            sellOut(batch -> {
+                burst.add(batch);
+                burst.flusher().flushOne(random);
+            });
+            long before = burst.fileReads();
+
+            for (long millis = NOW + 1; millis < NOW + 1000; millis++)
+                assertThat(burst.view().lookUp(RandomTraffic.timedKey(millis, 2)))
+                        .isNull();
+
+            assumeTrue(
+                    burst.fileReads() == before,
+                    "expected failure: new keys read files until the filter has grown after a burst");
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -139,6 +140,19 @@ class SickDiskTest {
     @ParameterizedTest
     @CsvSource({"3, 388", "4, 12676"})
     void oneOldEventIsReadWithoutItsBatch(int format, int mostUnitBytes) {
+        assertThat(bytesReadForOneOldEvent(format)).isLessThan(8L * (StoredBlock.MOST_EVENTS + 1) + mostUnitBytes);
+    }
+
+    /** Expected to fail. It held before events were stored in blocks. */
+    @ParameterizedTest
+    @CsvSource({"3", "4"})
+    void oneOldEventCostsLittleMoreThanItsOwnBytes(int format) {
+        assumeTrue(
+                bytesReadForOneOldEvent(format) < 400,
+                "expected failure: one old event costs a read of its block's offsets, and in format 4 of its block");
+    }
+
+    private long bytesReadForOneOldEvent(int format) {
         var noise = new SplittableRandom(0);
         List<Event> events = new ArrayList<>();
         while (events.size() < 1000) {
@@ -147,7 +161,6 @@ class SickDiskTest {
             events.add(Event.of("Sold", "seat:1").withData(Data.wrap(data)));
         }
         Batch batch = Batch.seal(ChainHead.EMPTY, 1, 1, List.of(EncodedAppend.of("key", events)), List.of(), format);
-        int offsetBytes = 8 * (StoredBlock.MOST_EVENTS + 1);
         try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
             log.append(List.of(
                     new LogEntry(1, 1, LogEntry.Kind.BATCH, batch.bytes()),
@@ -156,7 +169,7 @@ class SickDiskTest {
         try (var log = SegmentLog.openUnwatched(directory, OPTIONS)) {
             long before = disk.bytesRead();
             assertThat(log.event(500)).isEqualTo(batch.event(500));
-            assertThat(disk.bytesRead() - before).isLessThan(offsetBytes + mostUnitBytes);
+            return disk.bytesRead() - before;
         }
     }
 

@@ -4,6 +4,7 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.RocksStore;
@@ -112,6 +113,34 @@ class DisputedIndexTest {
         for (int seat = 0; seat < otherSeats; seat++) sales.add(Event.of("Sold", "seat:" + seat));
 
         assertThat(settle("n1", Append.of(sales))).isInstanceOf(AppendResult.Declined.class);
+    }
+
+    @Test
+    void aLeaderWhoseIndexLacksARuleIsAuditedToo() {
+        lead("n2");
+        nodes.node("n2")
+                .administration()
+                .changeRule(RuleChange.set(Rule.onPrefix("once", "seat:", 1, "Sold")), ScriptedNode.caller())
+                .join();
+        nodes.sellThrough("n2", "seat:A3");
+        await(() -> nodes.node("n1").state().applied().durableHead().position() == 3
+                && indexer("n1").reached() == 3);
+        nodes.stop("n1");
+        Path index = nodes.disk("n1").resolve("index");
+        try (var store = new RocksStore(index, IndexOptions.TINY)) {
+            store.call(rocks -> {
+                rocks.delete(ControlValues.rulesKey());
+                rocks.compactRange();
+                return true;
+            });
+        }
+        FileRecord.ofAllIn(index);
+        nodes.start("n1");
+        lead("n1");
+
+        assertThat(settle("n1", Append.of(Event.of("Sold", KNOWN_SEAT)))).isInstanceOf(AppendResult.Declined.class);
+
+        assertOnlyN1IsRebuilt();
     }
 
     @Test

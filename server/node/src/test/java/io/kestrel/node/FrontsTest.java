@@ -41,7 +41,6 @@ import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.confirm.Opinion;
 import io.kestrel.node.heal.Healing;
 import io.kestrel.node.state.IndexedLog;
-import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.ToWire;
 import java.lang.reflect.Field;
@@ -99,7 +98,7 @@ class FrontsTest {
         leader.committingAtOnce();
 
         List<CompletableFuture<AppendResult>> sales = IntStream.range(0, 2000)
-                .mapToObj(buyer -> sendUntilNotShed(buy("seat:" + buyer % 1000)))
+                .mapToObj(buyer -> front.send(buy("seat:" + buyer % 1000)))
                 .toList();
 
         assertThat(sales.stream().map(CompletableFuture::join).filter(answer -> !(answer instanceof Conflict)))
@@ -108,14 +107,6 @@ class FrontsTest {
         assertThat(fronts("adopted")).isEqualTo(2000L);
 
         await(() -> leader.store().memory().usedBytes() == 0);
-    }
-
-    /** On busy cores the leader rightly sheds a part of a burst. */
-    private CompletableFuture<AppendResult> sendUntilNotShed(Append append) {
-        return front.send(append)
-                .thenCompose(answer -> answer.equals(Unavailable.overloaded().asRefusal())
-                        ? sendUntilNotShed(append)
-                        : CompletableFuture.completedFuture(answer));
     }
 
     /** With many appends between, the window no longer reaches the front's head. */

@@ -71,6 +71,10 @@ final class Balances {
         return !areMany || rules.size() == 0;
     }
 
+    boolean changesMany() {
+        return ruled != null && ruled.changesAny();
+    }
+
     void advance(History history) {
         grant.take(Math.max(0, objectBytes - grantedBytes));
         grantedBytes = Math.max(grantedBytes, objectBytes);

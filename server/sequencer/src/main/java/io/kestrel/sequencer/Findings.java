@@ -8,6 +8,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -273,6 +274,16 @@ public final class Findings {
         for (Tally tally : own[0]) sum += tally.decidedAt;
         for (int i = 0; balances != null && i < balances[0].size(); i++) sum += balances[0].get(i).value;
         return sum;
+    }
+
+    /** Whether rivals could change more of them than the serial step can judge again. */
+    boolean hasManyBalances() {
+        return balances != null && Arrays.stream(balances).anyMatch(Balances::changesMany);
+    }
+
+    /** Those under which the balances were counted. */
+    public @Nullable RuleSet rules() {
+        return rules;
     }
 
     public FlatGroup group() {

@@ -228,6 +228,10 @@ final class RuledTags {
         countingBytes += moreBytes;
     }
 
+    boolean changesAny() {
+        return LongStream.of(through).anyMatch(position -> position != Long.MAX_VALUE);
+    }
+
     boolean areCountedThrough(long position) {
         for (int tag = 0; tag < standings.length; tag++) {
             if (standings[tag] == null || through[tag] < position) return false;

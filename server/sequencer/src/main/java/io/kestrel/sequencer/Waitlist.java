@@ -8,6 +8,8 @@ import java.util.Set;
  * long it waits. Nobody else may touch findings while they are here. It serves one {@link Sequencer}, and is thread-safe.
  */
 public final class Waitlist {
+    public final TagReservation reservation = new TagReservation(System::nanoTime);
+
     private final Set<Findings> waiting = new LinkedHashSet<>();
     private long forgottenThrough;
     private long forgottenKeys;

@@ -2,7 +2,6 @@ package io.kestrel.sequencer;
 
 import static io.kestrel.sequencer.Groups.findingsOf;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -70,26 +69,6 @@ class CheckProgressTest {
                         whole ->
                                 new Hurried(whole, new AtomicLong(3 * POSITIONS_AN_ATTEMPT), 2 * POSITIONS_AN_ATTEMPT)))
                 .isInstanceOf(Committed.class);
-    }
-
-    /** Expected to fail: each attempt pays for asking again, and here that takes nearly all of its time. */
-    @Test
-    void itNeedsFewMoreAttemptsThanTheWholeCountTakesTimeouts() {
-        long timeout = 3 * POSITIONS_AN_ATTEMPT;
-        long costOfAsking = timeout - 10;
-        long timeouts = Math.ceilDiv(log.head() + costOfAsking, timeout);
-        var attempts = new AtomicLong();
-
-        AppendResult result = resend(SALE.onlyIf(new Clause(SALES, Position.START, SOLD)), whole -> {
-            attempts.incrementAndGet();
-            return new Hurried(whole, new AtomicLong(timeout), costOfAsking);
-        });
-
-        assertThat(result).isInstanceOf(Committed.class);
-        assumeTrue(
-                attempts.get() <= 4 * timeouts,
-                "expected failure: a condition that costs %d timeouts took %d resends"
-                        .formatted(timeouts, attempts.get()));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kestrel.node.commit;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
@@ -91,7 +92,7 @@ public final class Appends implements AutoCloseable {
                 workers.deadlines(),
                 workers.onFatal());
         this.disputes = new IndexDisputes(consensus, network, state.indexer(), workers.deadlines());
-        this.crossCheck = new CrossCheck(consensus, network, state.indexed(), disputes, workers);
+        this.crossCheck = new CrossCheck(consensus, network, state.indexed(), this::rulesAt, disputes, workers);
         this.fronts = new FrontChecks(consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves());
         var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, System::nanoTime);
         this.resolver = new Resolver(state, readIndex, workers, commitLoop, unfinished, fronts, crossCheck);
@@ -265,6 +266,12 @@ public final class Appends implements AutoCloseable {
 
     private @Nullable FollowUpStep followUpStep() {
         return commitLoop.epochs().current() instanceof Epoch epoch ? epoch.followUps : null;
+    }
+
+    private @Nullable RuleSet rulesAt(ChainHash hash) {
+        return commitLoop.epochs().current() instanceof Epoch epoch && epoch.headAt(hash) instanceof Epoch.Head head
+                ? head.rules()
+                : null;
     }
 
     private boolean tryToCatchUp(PendingAppend pending) {

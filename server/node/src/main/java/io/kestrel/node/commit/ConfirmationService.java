@@ -4,7 +4,6 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.admission.ReasonSize;
@@ -13,6 +12,7 @@ import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.confirm.ConfirmRequest;
 import io.kestrel.node.confirm.Opinion;
 import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Workers;
@@ -35,8 +35,8 @@ import java.util.function.Function;
 final class ConfirmationService implements PeerNetwork.Handler {
     private static final long LONGEST_WAIT_FOR_INDEX_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Longer than the largest batch takes to index. */
-    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** Of a count that has ended, and may never be asked for again. */
+    private static final long MOST_KEPT_BYTES = HeapLimits.UNFINISHED_CHECKS_BYTES / 2;
 
     private static final Duration PROGRESS_OUTLIVES_ANSWER = Duration.ofSeconds(10);
 
@@ -46,8 +46,7 @@ final class ConfirmationService implements PeerNetwork.Handler {
     private final MemoryAccount.Share bundles;
     private final Workers workers;
     private final UnfinishedChecks unfinished;
-    private ChainHead behindAt = ChainHead.EMPTY;
-    private long behindSinceNanos = System.nanoTime();
+    private final IndexLag lag = new IndexLag(System::nanoTime);
 
     ConfirmationService(
             LocalState state,
@@ -75,8 +74,9 @@ final class ConfirmationService implements PeerNetwork.Handler {
     public CompletableFuture<byte[]> handle(byte[] bytes) {
         ConfirmRequest request = ConfirmRequest.decode(bytes);
         if (request.parts().isEmpty()) return CompletableFuture.completedFuture(new byte[0]);
-        if (state.indexed().current() == null || isIndexDisputed.getAsBoolean() || !HeapLimits.hasRoomFor(bytes.length))
-            return say(Opinion.None.UNABLE);
+        if (isIndexDisputed.getAsBoolean() || !HeapLimits.hasRoomFor(bytes.length)) return say(Opinion.None.UNABLE);
+        if (state.indexed().current() == null) return sayItLags();
+
         ConfirmRequest.Part first = request.parts().getFirst();
         var sender = new Caller(first.client(), System.nanoTime() + first.nanosLeft());
         Caller caller = request.isQuick() ? sender.holding(bundles.open()) : callers.open(sender);
@@ -84,7 +84,8 @@ final class ConfirmationService implements PeerNetwork.Handler {
         return state.indexed()
                 .reach(request.position(), request.timestampMillis(), System.nanoTime() + LONGEST_WAIT_FOR_INDEX_NANOS)
                 .handle((view, behind) -> {
-                    if (behind != null) return say(isStuck() ? Opinion.None.UNABLE : Opinion.None.BUSY);
+                    if (behind != null) return sayItLags();
+                    lag.onCaughtUp();
                     if (!request.isQuick()) return findInPool(first, caller);
                     IndexView inMemory = view.withoutFileReads();
                     return CompletableFuture.completedFuture(Opinion.encode(request.parts().stream()
@@ -95,11 +96,12 @@ final class ConfirmationService implements PeerNetwork.Handler {
                 .whenComplete((_, _) -> caller.charge().release());
     }
 
-    /** For an index that is behind. The leader waits for one that is ready and moves. */
-    private synchronized boolean isStuck() {
-        if (!state.indexed().end().equals(behindAt)) behindSinceNanos = System.nanoTime();
-        behindAt = state.indexed().end();
-        return !state.readiness().isReady() || System.nanoTime() - behindSinceNanos > STUCK_NANOS;
+    private CompletableFuture<byte[]> sayItLags() {
+        IndexedLog indexed = state.indexed();
+        IndexLag.State now = state.readiness().isReady() ? IndexLag.State.BEHIND : IndexLag.State.NOT_READY;
+        if (indexed.current() == null
+                && (indexed.generation() > 0 || state.indexer().isAuditing())) now = IndexLag.State.LOST;
+        return say(lag.answer(now, indexed.end()));
     }
 
     /** The time limit bounds its memory too. */
@@ -136,8 +138,15 @@ final class ConfirmationService implements PeerNetwork.Handler {
         if (earlier != null && earlier.reach() <= part.asOf())
             findings.continueFrom(earlier, view.end().rules());
         try {
+            long beganNanos = System.nanoTime();
             Opinion opinion = find(findings, part, view);
-            if (earlier != null) workers.deadlines().after(PROGRESS_OUTLIVES_ANSWER, () -> unfinished.forget(key));
+            // The append's time may have run out meanwhile, and then its resend brings the same question.
+            if (earlier != null || System.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS) {
+                CheckProgress progress = findings.progress();
+                if (earlier != null || progress.bytes() <= MOST_KEPT_BYTES)
+                    unfinished.save(key, caller.token(), generation, progress);
+                workers.deadlines().after(PROGRESS_OUTLIVES_ANSWER, () -> unfinished.forget(key));
+            }
             return opinion;
         } catch (OutOfTimeException | UnavailableException unfinishedCheck) {
             unfinished.save(key, caller.token(), generation, findings.progress());
@@ -149,7 +158,7 @@ final class ConfirmationService implements PeerNetwork.Handler {
         findings.advance(
                 IndexHistory.asOf(view, part.asOf(), view.end().closedKeys()),
                 view.end().rules());
-        return new Opinion.Found(findings.digest());
+        return new Opinion.Found(findings.digest(), view.end().chain().hash());
     }
 
     private static CompletableFuture<byte[]> say(Opinion ofAll) {

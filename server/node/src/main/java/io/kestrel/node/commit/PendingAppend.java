@@ -38,6 +38,8 @@ final class PendingAppend implements Deadlines.Watched {
 
     private static final Runnable NOTHING = PendingAppend::nothing;
 
+    private static final CompletableFuture<Boolean> NONE_ASKED = CompletableFuture.completedFuture(false);
+
     private enum Stage {
         WAITING,
         REFUSED,
@@ -65,6 +67,11 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** Whether its findings may be judged: a second index agrees with all that they have from the first, or there is none to ask. */
     boolean isConfirmed;
+
+    /** The last one that another voter was asked for. */
+    volatile CompletableFuture<Boolean> confirmation = NONE_ASKED;
+
+    boolean wasSentBack;
 
     /** While it is in the {@link Inbox}. */
     boolean countsTowardsShare;

@@ -41,9 +41,6 @@ final class Resolver {
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** A quicker count is not worth keeping for a resend. */
-    private static final long LEAST_KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
     private final IndexedLog indexed;
     private final AppliedLog applied;
     private final ReadIndex readIndex;
@@ -54,6 +51,7 @@ final class Resolver {
     private final UnfinishedChecks unfinished;
     private final FrontChecks fronts;
     private final CrossCheck crossCheck;
+    private final ResentChecks resent = new ResentChecks();
 
     Resolver(
             LocalState state,
@@ -78,8 +76,10 @@ final class Resolver {
     /** Most appends need only memory, and are done on the spot. It blocks only in the turn that a forwarded append has. */
     void resolve(PendingAppend pending) {
         try {
-            if (pending.isInItsTurn()) resolveInTurn(pending, false);
-            else resolveWithoutBlocking(pending);
+            if (isKeptOut(pending)) pending.giveUp(Unavailable.overloaded());
+            else if (!pending.isInItsTurn()) resolveWithoutBlocking(pending);
+            else if (needsMoreTime(pending)) resolveInPool(pending, false);
+            else resolveInTurn(pending, pending.caller, false);
         } catch (OutOfTimeException miss) {
             if (!coldLookUps.offer(miss, pending.caller, new Cold(this, pending))) resolveInPool(pending, false);
         } catch (RuntimeException failure) {
@@ -89,7 +89,7 @@ final class Resolver {
 
     private void resolveWithoutBlocking(PendingAppend pending) {
         if (commitLoop.isFullFor(pending) || !pending.isSmall()) resolveInPool(pending, false);
-        else passOn(pending, advanceBriefly(pending), false);
+        else passOn(pending, pending.caller, advanceBriefly(pending), false);
     }
 
     private record Cold(Resolver resolver, PendingAppend pending) implements ColdLookUps.Request {
@@ -112,6 +112,19 @@ final class Resolver {
 
     /** For findings that do not reach the sequencer's window, or were made under other rules. */
     void resolveAgain(PendingAppend pending) {
+        if (pending.isConfirmed && commitLoop.epochs().current() instanceof Epoch epoch)
+            epoch.waitlist.reservation.onSentBack(pending.findings());
+        advanceAgain(pending);
+    }
+
+    private void advanceAgain(PendingAppend pending) {
+        if (!pending.wasSentBack) {
+            var _ = pending.answer.thenAccept(answers -> {
+                if (isSettled(answers.getFirst()) && commitLoop.epochs().current() instanceof Epoch epoch)
+                    epoch.waitlist.reservation.onJudged(pending.group);
+            });
+        }
+        pending.wasSentBack = true;
         pending.isConfirmed = false;
         pending.hadTurn = true;
         resolveInPool(pending, false);
@@ -138,11 +151,11 @@ final class Resolver {
                 : pending.findings().advance(new IndexHistory(view), commitLoop.rules(view)));
     }
 
-    private void passOn(PendingAppend pending, Findings findings, boolean headIsConfirmed) {
+    private void passOn(PendingAppend pending, Caller checker, Findings findings, boolean headIsConfirmed) {
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
             if (!pending.isSmall()) findings.prepare();
-            offerOnceConfirmed(pending);
+            offerOnceConfirmed(pending, checker);
         } else if (furthestAfter <= applied.head().position()) {
             resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
         } else if (!headIsConfirmed) {
@@ -153,27 +166,38 @@ final class Resolver {
         }
     }
 
-    private void offerOnceConfirmed(PendingAppend pending) {
+    private void offerOnceConfirmed(PendingAppend pending, Caller checker) {
         if (!pending.isConfirmed && !pending.hadTurn && !crossCheck.areNeeded()) pending.isConfirmed = true;
         // Between epochs it waits in the inbox, and is sent back from there.
         if (pending.isConfirmed || !(commitLoop.epochs().current() instanceof Epoch epoch)) {
-            commitLoop.offer(pending);
+            offer(pending);
             return;
         }
-        var confirmed = crossCheck.confirm(pending.findings(), epoch.waitlist, pending.caller, pending.dissenter);
+        var confirmed = crossCheck.confirm(pending.findings(), epoch.waitlist, checker, pending.dissenter);
+        pending.confirmation = confirmed;
         pending.onWaitlist(epoch.waitlist);
         var _ = confirmed.whenComplete((mayBeJudged, failure) -> {
             if (failure != null) {
                 giveUp(pending, failure);
             } else if (mayBeJudged) {
                 pending.isConfirmed = true;
-                commitLoop.offer(pending);
+                offer(pending);
             } else {
                 pending.leaveWaitlist();
                 if (epoch.hasEnded()) commitLoop.offer(pending);
-                else resolveAgain(pending);
+                else advanceAgain(pending);
             }
         });
+    }
+
+    private void offer(PendingAppend pending) {
+        if (isKeptOut(pending)) pending.giveUp(Unavailable.overloaded());
+        else commitLoop.offer(pending);
+    }
+
+    private boolean isKeptOut(PendingAppend pending) {
+        return commitLoop.epochs().current() instanceof Epoch epoch
+                && epoch.waitlist.reservation.keepsOut(pending.group);
     }
 
     private CompletableFuture<IndexView> reach(long position, PendingAppend pending) {
@@ -194,16 +218,31 @@ final class Resolver {
     }
 
     private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
+        if (needsMoreTime(pending)) {
+            resent.run(
+                    pending,
+                    checker -> submit(pending, checker, headIsConfirmed).thenCompose(done -> done.confirmation));
+        } else {
+            var _ = submit(pending, pending.caller, headIsConfirmed);
+        }
+    }
+
+    private boolean needsMoreTime(PendingAppend pending) {
+        return ResentChecks.isHurried(pending.caller) && unfinished.get(pending.key(), indexed.generation()) != null;
+    }
+
+    /** @param checker its caller, or one who waits longer */
+    private CompletableFuture<PendingAppend> submit(PendingAppend pending, Caller checker, boolean headIsConfirmed) {
         // Not whenComplete, which would wrap each refusal in an exception with a stack trace.
-        pool.submit(pending.caller, () -> resolveInTurn(pending, headIsConfirmed), pending.hadTurn)
+        return pool.submit(checker, () -> resolveInTurn(pending, checker, headIsConfirmed), pending.hadTurn)
                 .exceptionally(failure -> giveUp(pending, failure));
     }
 
-    private PendingAppend resolveInTurn(PendingAppend pending, boolean headIsConfirmed) {
+    private PendingAppend resolveInTurn(PendingAppend pending, Caller checker, boolean headIsConfirmed) {
         pending.hadTurn = true;
         awaitRoom(pending);
         if (pending.isAnswered()) return pending;
-        passOn(pending, advanceAcrossResends(pending), headIsConfirmed);
+        passOn(pending, checker, advanceAcrossResends(pending), headIsConfirmed);
         return pending;
     }
 
@@ -236,7 +275,7 @@ final class Resolver {
                         pending.caller.token(),
                         generation,
                         pending.findings().progress());
-            else if (System.nanoTime() - beganNanos > LEAST_KEPT_NANOS && crossCheck.areNeeded())
+            else if (System.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS && crossCheck.areNeeded())
                 saveIfRefused(pending, generation, pending.findings().progress());
         }
     }
@@ -250,7 +289,11 @@ final class Resolver {
     }
 
     private void forgetIfSettled(PendingAppend pending, AppendResult answer) {
-        if (!(answer instanceof Refused || answer instanceof Unknown)) unfinished.forget(pending.key());
+        if (isSettled(answer)) unfinished.forget(pending.key());
+    }
+
+    private static boolean isSettled(AppendResult answer) {
+        return !(answer instanceof Refused || answer instanceof Unknown);
     }
 
     /** So under overload the queue forms in the pool, where clients take turns. */

@@ -21,6 +21,9 @@ final class UnfinishedChecks {
     /** An append that has not been resent for this long gives up its room, if another needs it. */
     static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** A quicker count is not worth keeping for a resend. */
+    static final long LEAST_KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long SWEEP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int ENTRY_BYTES = 256;
 

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,7 +24,7 @@ final class Confirmer {
     private static final int BUNDLE_BYTES = 64 << 10;
 
     /** A call keeps its groups in memory although another voter has confirmed them, and they are not charged for any more. */
-    private static final long MOST_UNANSWERED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    static final long MOST_UNANSWERED_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     /** Beyond the time that the voter is given. */
     private static final Duration CALL_MARGIN = Duration.ofSeconds(2);
@@ -39,20 +41,29 @@ final class Confirmer {
 
     final Member member;
     private final PeerNetwork network;
+    private final long roomBytes;
     private final Executor ownThread;
     private final Listener listener;
     private final Queue<OpenQuestion> unsent = new ArrayDeque<>();
 
-    /** Of small groups, and of large ones, which must not keep those out. */
-    private final long[] unansweredBytes = new long[2];
+    /** Calls that share room. Slow and large ones must not keep quick ones out, nor one token's another's. */
+    private record Kind(boolean isQuick, boolean isLarge, long token) {
+        static Kind of(OpenQuestion question) {
+            return new Kind(
+                    question.isQuick, question.bytes() > BUNDLE_BYTES, question.isQuick ? 0 : question.caller.token());
+        }
+    }
+
+    private final Map<Kind, Long> unansweredBytes = new HashMap<>();
 
     private boolean isProbed;
     private boolean failedItsProbe;
     private long probedNanos = System.nanoTime() - SILENCE_LASTS_NANOS;
 
-    Confirmer(Member member, PeerNetwork network, Executor ownThread, Listener listener) {
+    Confirmer(Member member, PeerNetwork network, long roomBytes, Executor ownThread, Listener listener) {
         this.member = member;
         this.network = network;
+        this.roomBytes = roomBytes;
         this.ownThread = ownThread;
         this.listener = listener;
     }
@@ -95,11 +106,11 @@ final class Confirmer {
         long bytes = answered.isDone()
                 ? 0
                 : questions.stream().mapToLong(OpenQuestion::bytes).sum();
-        int kind = kindOf(questions);
-        unansweredBytes[kind] += bytes;
+        Kind kind = Kind.of(questions.getFirst());
+        addUnanswered(kind, bytes);
         var _ = answered.whenCompleteAsync(
                 (opinions, failure) -> {
-                    unansweredBytes[kind] -= bytes;
+                    addUnanswered(kind, -bytes);
                     if (failure == null) failedItsProbe = false;
                     for (int i = 0; i < questions.size(); i++)
                         listener.onOpinion(
@@ -113,7 +124,7 @@ final class Confirmer {
         if (isOfEarlierRelease())
             return CompletableFuture.completedFuture(Collections.nCopies(groups, Opinion.None.UNABLE));
         long nowNanos = System.nanoTime();
-        if (isSilent(nowNanos) || unansweredBytes[kindOf(questions)] > MOST_UNANSWERED_BYTES)
+        if (isSilent(nowNanos) || !hasRoomFor(Kind.of(questions.getFirst())))
             return CompletableFuture.failedFuture(Unavailable.overloaded());
         List<ConfirmRequest.Part> parts =
                 questions.stream().map(question -> question.toPart(nowNanos)).toList();
@@ -132,8 +143,20 @@ final class Confirmer {
                 .thenApply(reply -> Opinion.decode(reply, groups));
     }
 
-    private static int kindOf(List<OpenQuestion> questions) {
-        return questions.getFirst().bytes() <= BUNDLE_BYTES ? 0 : 1;
+    private void addUnanswered(Kind kind, long bytes) {
+        unansweredBytes.merge(kind, bytes, Long::sum);
+        unansweredBytes.remove(kind, 0L);
+    }
+
+    /** A token may hold only as much as is still free. */
+    private boolean hasRoomFor(Kind kind) {
+        long ownBytes = unansweredBytes.getOrDefault(kind, 0L);
+        if (kind.isQuick) return ownBytes <= roomBytes;
+        long usedBytes = unansweredBytes.entrySet().stream()
+                .filter(other -> !other.getKey().isQuick && other.getKey().isLarge == kind.isLarge)
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        return ownBytes <= 2 * roomBytes - usedBytes;
     }
 
     /** Tells a voter that is gone from one that is still counting. */

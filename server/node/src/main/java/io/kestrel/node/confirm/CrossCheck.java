@@ -2,7 +2,9 @@ package io.kestrel.node.confirm;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.model.Member;
+import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +37,12 @@ public final class CrossCheck implements AutoCloseable {
     /** Now and then all are asked, so that the nearest comes to be preferred. */
     private static final long BETWEEN_RACES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A voter that has just started has its index a moment later, which is worth waiting for. */
-    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Consensus consensus;
     private final PeerNetwork network;
     private final IndexedLog indexed;
+    private final Function<ChainHash, @Nullable RuleSet> rulesAt;
     private final IndexDisputes disputes;
     private final Deadlines deadlines;
     private final Loop loop;
@@ -57,15 +58,20 @@ public final class CrossCheck implements AutoCloseable {
     private String preferred = "";
     private long racedNanos = System.nanoTime();
     private boolean isSweepDue;
-    private long lackedIndexSinceNanos;
-    private long lackedIndexNanos = System.nanoTime() - REMEMBERED_NANOS;
     private volatile long wentAloneNanos = System.nanoTime() - REMEMBERED_NANOS;
 
+    /** @param rulesAt those that this leader has at one of its recent heads */
     public CrossCheck(
-            Consensus consensus, PeerNetwork network, IndexedLog indexed, IndexDisputes disputes, Workers workers) {
+            Consensus consensus,
+            PeerNetwork network,
+            IndexedLog indexed,
+            Function<ChainHash, @Nullable RuleSet> rulesAt,
+            IndexDisputes disputes,
+            Workers workers) {
         this.consensus = consensus;
         this.network = network;
         this.indexed = indexed;
+        this.rulesAt = rulesAt;
         this.disputes = disputes;
         this.deadlines = workers.deadlines();
         this.loop = new Loop("confirm", this::turn, workers.onFatal());
@@ -85,12 +91,18 @@ public final class CrossCheck implements AutoCloseable {
      */
     public CompletableFuture<Boolean> confirm(
             Findings findings, Waitlist waitlist, Caller caller, @Nullable String dissenter) {
-        if (!areNeeded()) return CompletableFuture.completedFuture(waitlist.add(findings));
+        if (!areNeeded()) return CompletableFuture.completedFuture(joins(findings, waitlist));
         var question = new OpenQuestion(findings, waitlist, caller);
-        if (!waitlist.add(findings)) return CompletableFuture.completedFuture(false);
+        if (!joins(findings, waitlist)) return CompletableFuture.completedFuture(false);
         if (dissenter != null) question.stances.put(dissenter, OpenQuestion.Stance.DIFFERS);
         post(() -> begin(question));
         return question.confirmed;
+    }
+
+    private static boolean joins(Findings findings, Waitlist waitlist) {
+        if (waitlist.add(findings)) return true;
+        waitlist.reservation.onSentBack(findings);
+        return false;
     }
 
     public Map<String, Object> details() {
@@ -127,7 +139,7 @@ public final class CrossCheck implements AutoCloseable {
         for (Confirmer known : voters) {
             if (known.id().equals(member.id()) && known.member.peerAddress().equals(member.peerAddress())) return known;
         }
-        return new Confirmer(member, network, this::post, this::onOpinion);
+        return new Confirmer(member, network, Confirmer.MOST_UNANSWERED_BYTES, this::post, this::onOpinion);
     }
 
     private void begin(OpenQuestion question) {
@@ -148,7 +160,7 @@ public final class CrossCheck implements AutoCloseable {
     /** A voter that was busy is asked again only in the next sweep. */
     private void onOpinion(OpenQuestion question, Confirmer voter, Opinion opinion) {
         boolean wasForAll = question.isForAll;
-        question.hear(voter.id(), opinion);
+        question.hear(voter.id(), opinion, rulesAt);
         if (question.confirmed.isDone()) {
             if (question.stances.containsValue(OpenQuestion.Stance.AGREES))
                 dissenters(question).forEach(disputes::accuse);
@@ -190,7 +202,6 @@ public final class CrossCheck implements AutoCloseable {
             case OPEN -> {}
             case CONFIRMED -> {
                 if (question.stances.size() > 1) dissenters(question).forEach(disputes::accuse);
-                lackedIndexNanos = nowNanos - REMEMBERED_NANOS;
                 confirmed.increment();
                 question.confirmed.complete(true);
             }
@@ -205,23 +216,18 @@ public final class CrossCheck implements AutoCloseable {
             case UNCLEAR -> {
                 if (inSweep) question.confirmed.complete(false);
             }
-            case NO_SECOND_INDEX -> goAloneAfterGrace(question, nowNanos);
+            case NO_SECOND_INDEX -> goAlone(question, nowNanos);
         }
         return question.confirmed.isDone();
     }
 
-    private void goAloneAfterGrace(OpenQuestion question, long nowNanos) {
-        if (nowNanos - lackedIndexNanos >= REMEMBERED_NANOS) lackedIndexSinceNanos = nowNanos;
-        lackedIndexNanos = nowNanos;
+    private void goAlone(OpenQuestion question, long nowNanos) {
         if (indexed.current() == null) {
             question.confirmed.completeExceptionally(Unavailable.notReady());
             return;
         }
-        // Neither a rolling upgrade nor a sole voter has anything to wait for, or to put right.
-        if (!voters.isEmpty() && voters.stream().noneMatch(Confirmer::isOfEarlierRelease)) {
-            if (nowNanos - lackedIndexSinceNanos < GRACE_NANOS && nowNanos - question.openedNanos < GRACE_NANOS) return;
-            wentAloneNanos = nowNanos;
-        }
+        // Neither a rolling upgrade nor a sole voter has anything to put right.
+        if (!voters.isEmpty() && voters.stream().noneMatch(Confirmer::isOfEarlierRelease)) wentAloneNanos = nowNanos;
         unconfirmed.increment();
         question.confirmed.complete(true);
     }

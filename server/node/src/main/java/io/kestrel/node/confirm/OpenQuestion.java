@@ -1,5 +1,7 @@
 package io.kestrel.node.confirm;
 
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.FindingsDigest;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One group's findings, while the other voters are asked about them. It belongs to the thread of {@link CrossCheck}. */
 final class OpenQuestion {
@@ -49,6 +53,7 @@ final class OpenQuestion {
     private final FlatGroup group;
     private final long asOf;
     private final FindingsDigest digest;
+    private final @Nullable RuleSet rules;
     private long resendNanos = openedNanos;
 
     OpenQuestion(Findings findings, Waitlist waitlist, Caller caller) {
@@ -56,6 +61,7 @@ final class OpenQuestion {
         this.group = findings.group();
         this.asOf = findings.asOf();
         this.digest = findings.digest();
+        this.rules = findings.rules();
         this.caller = caller;
         this.isQuick = group.length() <= MOST_QUICK_BYTES;
     }
@@ -82,21 +88,27 @@ final class OpenQuestion {
         return true;
     }
 
-    void hear(String voter, Opinion opinion) {
+    void hear(String voter, Opinion opinion, Function<ChainHash, @Nullable RuleSet> rulesAt) {
         switch (opinion) {
-            case Opinion.Found(FindingsDigest other) ->
+            case Opinion.Found(FindingsDigest other, ChainHash rulesAsOf) ->
                 stances.put(
                         voter,
                         switch (digest.compareWith(other)) {
                             case SAME -> Stance.AGREES;
                             case DIFFERENT -> Stance.DIFFERS;
-                            case UNCLEAR -> Stance.UNCLEAR;
+                            case UNCLEAR ->
+                                lacksACause(other, rulesAt.apply(rulesAsOf)) ? Stance.DIFFERS : Stance.UNCLEAR;
                         });
             case Opinion.None.UNABLE -> stances.put(voter, Stance.UNABLE);
             case Opinion.None.BUSY, Opinion.None.NEEDS_TIME -> stances.remove(voter);
         }
         if (opinion == Opinion.None.NEEDS_TIME) isQuick = false;
         else isForAll = true;
+    }
+
+    /** Whether they differ on the rules, although no change of those lies between the two. */
+    private boolean lacksACause(FindingsDigest other, @Nullable RuleSet atItsHead) {
+        return other.latestKeys() == digest.latestKeys() && atItsHead != null && atItsHead.equals(rules);
     }
 
     Poll poll(List<Confirmer> voters, long nowNanos) {

@@ -1,5 +1,6 @@
 package io.kestrel.node.confirm;
 
+import io.kestrel.log.batch.ChainHash;
 import io.kestrel.sequencer.FindingsDigest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,7 +10,8 @@ import java.util.List;
 
 /** What a voter says to one group of a {@link ConfirmRequest}. */
 public sealed interface Opinion {
-    record Found(FindingsDigest digest) implements Opinion {}
+    /** @param rulesAsOf the head whose rules it has applied */
+    record Found(FindingsDigest digest, ChainHash rulesAsOf) implements Opinion {}
 
     /** Their order is part of the peer protocol. One alone stands for every group of its request. */
     enum None implements Opinion {
@@ -23,17 +25,17 @@ public sealed interface Opinion {
 
     @SuppressWarnings("EnumOrdinal")
     static byte[] encode(List<Opinion> opinions) {
-        ByteBuffer out = ByteBuffer.allocate(opinions.size() * (1 + 5 * Long.BYTES));
+        ByteBuffer out = ByteBuffer.allocate(opinions.size() * (1 + 5 * Long.BYTES + ChainHash.BYTES));
         for (Opinion opinion : opinions) {
             switch (opinion) {
                 case None none -> out.put((byte) (1 + none.ordinal()));
-                case Found(FindingsDigest found) ->
-                    out.put((byte) 0)
+                case Found(FindingsDigest found, ChainHash rulesAsOf) ->
+                    rulesAsOf.writeTo(out.put((byte) 0)
                             .putLong(found.keys())
                             .putLong(found.latestKeys())
                             .putLong(found.clauses())
                             .putLong(found.rules())
-                            .putLong(found.balances());
+                            .putLong(found.balances()));
             }
         }
         return Arrays.copyOf(out.array(), out.position());
@@ -46,8 +48,10 @@ public sealed interface Opinion {
             opinions.add(
                     kind > 0
                             ? None.values()[kind - 1]
-                            : new Found(new FindingsDigest(
-                                    in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong())));
+                            : new Found(
+                                    new FindingsDigest(
+                                            in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getLong()),
+                                    ChainHash.readFrom(in)));
         }
         if (opinions.size() == 1 && opinions.getFirst() instanceof None all) return Collections.nCopies(groups, all);
         if (opinions.size() != groups) throw new IllegalArgumentException("not an opinion of each group");

@@ -70,6 +70,9 @@ final class StateLoader {
     private long departuresAtPass;
     private long roomAtPass;
 
+    /** Whether a deferral has changed since they were last evicted. The commit loop may have taken the change meanwhile. */
+    private boolean isIndexStale;
+
     StateLoader(Dispatcher dispatcher, Lock lock) {
         this.dispatcher = dispatcher;
         this.lock = lock;
@@ -120,7 +123,8 @@ final class StateLoader {
 
     /** The ends of the stuck keys' lines are still in the index, so those are deferred first. */
     private boolean unclog(Store store) {
-        if (backlog == null) backlog = new StoredBacklog(dispatcher, lock, nextPage - StateChanges.PAGE_POSITIONS);
+        if (backlog == null)
+            backlog = new StoredBacklog(dispatcher, lock, this::change, nextPage - StateChanges.PAGE_POSITIONS);
         try {
             while (!backlog.isDone()) {
                 backlog.step(store);
@@ -135,7 +139,8 @@ final class StateLoader {
 
     private void evictDeferrals(Store store) {
         change(() -> {
-            if (dispatcher.hasUnrecordedDeferrals()) {
+            if (isIndexStale || dispatcher.hasUnrecordedDeferrals()) {
+                isIndexStale = false;
                 hasChangedDeferrals = true;
                 store.record();
             }
@@ -204,6 +209,9 @@ final class StateLoader {
     }
 
     private void change(Runnable work) {
-        Dealer.runHolding(lock, work);
+        Dealer.runHolding(lock, () -> {
+            work.run();
+            isIndexStale |= dispatcher.hasUnrecordedDeferrals();
+        });
     }
 }

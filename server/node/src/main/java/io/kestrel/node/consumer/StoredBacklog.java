@@ -3,6 +3,7 @@ package io.kestrel.node.consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 
 /**
@@ -12,6 +13,7 @@ import java.util.concurrent.locks.Lock;
 final class StoredBacklog {
     private final Dispatcher dispatcher;
     private final Lock lock;
+    private final Executor changing;
     /** The starts of the pages that are left. The first is the one that the dispatcher is restoring. */
     private final ArrayDeque<Long> pages = new ArrayDeque<>();
 
@@ -20,7 +22,9 @@ final class StoredBacklog {
     /** How many of that page's entries are left to look at. */
     private int left;
 
-    StoredBacklog(Dispatcher dispatcher, Lock lock, long currentPage) {
+    /** @param changing runs a change of the deferrals, with the lock */
+    StoredBacklog(Dispatcher dispatcher, Lock lock, Executor changing, long currentPage) {
+        this.changing = changing;
         this.dispatcher = dispatcher;
         this.lock = lock;
         pages.add(currentPage);
@@ -47,7 +51,7 @@ final class StoredBacklog {
                     store.outline(new long[] {entry.position()}).getFirst();
             if (message.orderKeys().isEmpty()) return;
             page.remove(left);
-            Dealer.runHolding(lock, () -> dispatcher.deferStored(message, List.copyOf(page)));
+            changing.execute(() -> dispatcher.deferStored(message, List.copyOf(page)));
         }
     }
 }

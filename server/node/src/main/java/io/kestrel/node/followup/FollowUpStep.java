@@ -191,9 +191,12 @@ public final class FollowUpStep {
         Findings findings = judge.findings();
         waitlist.remove(findings);
         // Beyond the tip lies another leader's log, and then this epoch's batches will not commit.
-        return findings.asOf() <= sequencer.tip() && (findings.isDoomed() || sequencer.canAdmit(findings))
-                ? move
-                : judge.followUp().postponedBy(1);
+        if (findings.asOf() <= sequencer.tip() && (findings.isDoomed() || sequencer.canAdmit(findings))) {
+            waitlist.reservation.onJudged(findings.group());
+            return move;
+        }
+        waitlist.reservation.onSentBack(findings);
+        return judge.followUp().postponedBy(1);
     }
 
     private static Outcome end(DueFollowUp followUp, Findings findings, Sequencer sequencer, BatchWriter draft) {

@@ -117,7 +117,8 @@ public final class FairPool implements AutoCloseable {
                 Client client = clients.computeIfAbsent(caller.client(), Client::new);
                 // An append that times out is answered at once, but is held here until its turn.
                 caller.charge().retain();
-                var task = new Task<>(caller, work, result, shedder.onArrival(nowNanos), begun);
+                // A further turn is no new work, or a burst would be shed for its own requests' coming back.
+                var task = new Task<>(caller, work, result, begun ? 0 : shedder.onArrival(nowNanos), begun);
                 if (begun) client.tasks.addFirst(task);
                 else client.tasks.addLast(task);
                 if (offerTurn(client, false)) wakeOne();

@@ -9,6 +9,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -169,5 +170,23 @@ class FairPoolTest {
 
     private static Caller client(long id) {
         return Caller.within(id, Duration.ofMinutes(2));
+    }
+
+    /** A request that comes back for a further turn is no new work. */
+    @Test
+    void aBurstIsNotShedBecauseItsOwnRequestsComeBack() {
+        var gate = new CompletableFuture<Boolean>();
+        try (var burstPool = new FairPool("test", 1, new Failures(_ -> {}))) {
+            Caller sender = Caller.within(1, Duration.ofHours(1));
+            List<CompletableFuture<Boolean>> burst = new ArrayList<>();
+            for (int request = 0; request < 100; request++) burst.add(burstPool.submit(sender, gate::join));
+            for (long end = System.nanoTime() + 1_500_000_000L; end - System.nanoTime() > 0; ) {
+                LockSupport.parkNanos(50_000_000);
+                burst.add(burstPool.submit(Caller.within(2, Duration.ofHours(1)), gate::join, true));
+            }
+            gate.complete(true);
+
+            assertThat(burst).allMatch(CompletableFuture::join);
+        }
     }
 }

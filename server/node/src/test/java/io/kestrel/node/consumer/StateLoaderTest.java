@@ -1,0 +1,50 @@
+package io.kestrel.node.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.Query;
+import java.lang.reflect.Field;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.Test;
+
+class StateLoaderTest {
+    /** The commit loop may take the dispatcher's changes whenever the loader lets go of the lock. */
+    @Test
+    void itReadsNoDeferralAgainBeforeTheIndexHasItsChangeWhoeverRecordedThat() throws ReflectiveOperationException {
+        var world = new DispatcherSimulation(
+                ConsumerDefinition.of("mail", Query.ALL).orderBy("fan:"), 4 << 20);
+        world.slackBytes = 2 * MemoryShare.SLACK_BYTES;
+        for (int i = 0; i < 20_000; i++) world.append(1, false, "fan:" + i % 200);
+        for (int step = 0; step < 10; step++) world.feed(1000);
+        world.propose();
+        world.commitAll();
+        world.changeToALeaderWith(8 << 10);
+        field(StateLoader.class, "lock")
+                .set(field(DispatcherSimulation.class, "loader").get(world), new ReentrantLock() {
+                    @Override
+                    public void unlock() {
+                        if (world.dispatcher.hasUnrecordedDeferrals()) world.propose();
+                        super.unlock();
+                    }
+                });
+        for (int step = 0; step < 100; step++) {
+            world.feed(1000);
+            world.commitAll();
+        }
+
+        for (int round = 0; round < 10_000 && !world.unacknowledged.isEmpty(); round++) {
+            for (int step = 0; step < 20; step++) world.feed(1000);
+            world.deal(1000).forEach(dealt -> world.acknowledge(dealt.lease()));
+            world.commitAll();
+        }
+
+        assertThat(world.unacknowledged).isEmpty();
+    }
+
+    private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+        Field field = owner.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+}
