@@ -6,12 +6,15 @@
 |---|---|---|
 | Two of three clocks were 2 s off. A step of an hour on all three was believed. | [An earlier fix](clocks-trust-the-wrong-witness.md) let an outvoted clock take any step for a correction. | A confirmed voter holds every large step back, and accepts it once the others' time agrees. One that was over 30 s off tells no other process to hold back to its time. |
 | All clocks stepped back an hour. A hold of 40 s was made 50 s later, and was released as soon as they were corrected. | The log's time stood still, and then leapt. Undoing a step back is by design no step. | `TimeLeaps` notes that leap as [an outage](clock-step-during-a-reboot.md), which counts towards no follow-up. |
+| Two voters booted an hour ahead, and ignored the third, which had run on but was 2 s off. | A witness had to be within a second of the others. | Within 30 s will do. |
+| The same in a rolling upgrade with reboots. | A voter with no file `clock` took its time for measured. | It yields to a witness, as after a reboot. |
+| A voter that had missed `confirm-clock` set the others back when they restarted. | A starting process took a step from any voter. | One that has a note of its own from this boot, which the others agreed with, takes none. |
 
 Letting the time run on through a step back was weighed and dropped. That step is just as often the correction of clocks
 that were ahead, and the log would then stay ahead for good.
 
-**Tests.** `FollowUpsTest.alsoIfTheClocksHadDriftedApart` and `undoingAStepBackReleasesNoHoldEarly`, both seen to fail
-without the fix.
+**Tests.** `FollowUpsTest.alsoIfTheClocksHadDriftedApart` and `undoingAStepBackReleasesNoHoldEarly`, `ClockStepDuringRebootTest.alsoIfTheyHaveNoNoteAndItHasDrifted`
+and `RestartDuringClockStepTest.aVoterThatMissedItSetsNobodyBack`. All were seen to fail without their fixes.
 
 **Cost.** A follow-up from before the step back is late by as long as the log's time stood still.
 

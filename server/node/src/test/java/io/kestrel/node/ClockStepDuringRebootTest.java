@@ -51,6 +51,28 @@ class ClockStepDuringRebootTest {
         }
     }
 
+    /** As after an upgrade, or on new disks. */
+    @Test
+    void alsoIfTheyHaveNoNoteAndItHasDrifted() throws IOException {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.clockErrors.put("n3", Duration.ofSeconds(2));
+            nodes.found();
+            nodes.sellThrough("n3", "seat:A1");
+            await(() -> ClockNote.in(nodes.disk("n3")).agreed());
+            for (String id : List.of("n1", "n2")) {
+                nodes.stop(id);
+                Files.delete(nodes.disk(id).resolve("clock"));
+                nodes.clockErrors.put(id, Duration.ofHours(1));
+            }
+
+            List.of("n1", "n2").forEach(nodes::start);
+
+            await(() ->
+                    String.valueOf(nodes.status("n1").details().get("warnings")).contains("confirm-clock"));
+            assertThat(isASaleOnTime(nodes)).isTrue();
+        }
+    }
+
     @Test
     void alsoIfTheyRestartAgainBeforeTheyHearIt() {
         try (var nodes = new WholeNodes(directory)) {

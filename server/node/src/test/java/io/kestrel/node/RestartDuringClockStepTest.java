@@ -99,6 +99,33 @@ class RestartDuringClockStepTest {
         assertThat(List.of("n1", "n2")).noneMatch(this::notesAStep);
     }
 
+    @Test
+    void aVoterThatMissedItSetsNobodyBack() {
+        await(() -> notesAStep("n1")
+                && notesAStep("n2")
+                && ClockNote.in(nodes.disk("n1")).agreed());
+        nodes.stop("n2");
+        nodes.clockErrors.put("n3", STEP);
+        await(() -> nodes.node("n1")
+                .administration()
+                .confirmClock()
+                .handle((_, failure) -> failure == null)
+                .join());
+        // The first to hear it may be outvoted for a round.
+        long settledNanos = System.nanoTime() + Duration.ofMillis(1500).toNanos();
+        for (String id : List.of("n1", "n3"))
+            await(() -> System.nanoTime() - settledNanos > 0
+                    && ClockNote.in(nodes.disk(id)).agreed());
+        List.of("n1", "n3").forEach(nodes::stop);
+
+        List.of("n2", "n1").forEach(nodes::start);
+        await(() -> warnings("n1").contains("clock"));
+        nodes.start("n3");
+
+        await(() -> !notesAStep("n2"));
+        assertThat(holdsBack("n1")).isFalse();
+    }
+
     private boolean notesAStep(String id) {
         return ClockNote.in(nodes.disk(id)).heldBackMillis() > 0;
     }

@@ -66,8 +66,11 @@ public final class ClusterClock implements AutoCloseable {
 
     private final Consumer<Throwable> onFatal;
 
-    /** From a reboot until it has heard the others. Its clock may have stepped unseen, so it yields to any voter's that has run on. */
+    /** From a reboot, or a start with no note, until it has heard the others. Its clock may have stepped unseen, so it yields to any voter's that has run on. */
     private volatile boolean isUnmeasured;
+
+    /** Then a step that only another voter holds back has been confirmed in that one's absence. */
+    private volatile boolean hasSeenEveryStep;
 
     /** The latest time up to which another voter's machine is known to have been up. */
     private final AtomicLong measuredElsewhereUntil = new AtomicLong(ClockFile.NEVER);
@@ -103,7 +106,8 @@ public final class ClusterClock implements AutoCloseable {
     /** Only for a voter. */
     public void start() {
         file.restore();
-        isUnmeasured = file.measuredUntil() != ClockFile.NOW && file.measuredUntil() != ClockFile.NEVER;
+        isUnmeasured = file.measuredUntil() != ClockFile.NOW;
+        hasSeenEveryStep = !isUnmeasured && file.hasAgreed();
         file.save();
         network.serve(
                 PeerServices.CLOCK,
@@ -322,7 +326,8 @@ public final class ClusterClock implements AutoCloseable {
                     measuredElsewhereUntil.accumulateAndGet(
                             in.hasMore() ? Math.min(in.number(), millis) : millis, Math::max);
                     if (in.hasMore()) file.changeOutages(Outages.readFrom(in)::and);
-                    if (unheard.remove(voter.id()) && (holdsBack || (isUnmeasured && reliable))) own.holdBackTo(millis);
+                    if (unheard.remove(voter.id()) && ((holdsBack && !hasSeenEveryStep) || (isUnmeasured && reliable)))
+                        own.holdBackTo(millis);
                     if (unmeasured && isReliable() && millis - own.read().millis() > SteadyClock.LARGE_STEP_MILLIS)
                         return;
                     if (holdsBack) othersHoldingBack.add(voter.id());
