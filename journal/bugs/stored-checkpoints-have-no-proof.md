@@ -24,8 +24,6 @@ race, and a run that misses it passes.
 
 **Cost.** Two columns, and two fields in a token. An application on `d09e3105` cannot read such a token.
 
-**Left.** An `EventSource` and a plain subscription's stored position bring no term.
-
 **A segment that was not reset** is now checked beside one that was. The flag on the shared token is gone: the token looks at its stack for a `ReplayToken`, which is all that differs
 between the two questions. `aProcessorCarriesOnAfterItsParentWasDeclaredDead…` failed before. It costs a walk of the stack for each event that is compared across histories.
 
@@ -34,6 +32,7 @@ It goes by `covers` now. `aResetAfterARestoreReplaysOnly…` failed before.
 
 **An `EventSource`** sends back only its last id. A term in each event's id would break programs that split it. So each
 delivery ends with an id that has the term and no event, which a browser keeps and shows to no handler. That costs about
-50 bytes a delivery. `NewHistoryTest.afterATrueVouchAnEventSourceThatHadTheLastCommitCarriesOn` was seen to fail without it.
+50 bytes a delivery. `NewHistoryTest.afterATrueVouchAReaderThatHadTheLastCommitCarriesOn` was seen to fail without it.
 
-**Left.** A plain subscription's stored position brings no term.
+**A plain subscription** takes a stored term in all three clients, and keeps the latest as it runs. That test and each
+client's tests of histories cover it. A checkpoint that was stored without one still has no proof.

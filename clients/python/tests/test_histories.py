@@ -113,6 +113,13 @@ def test_among_unproven_events_a_client_carries_on_and_a_reader_does_not() -> No
     is_stopped(lambda: next(iter(client.subscribe(after=5, history=OLD))))
 
 
+def test_unless_it_has_stored_the_term_that_proves_them() -> None:
+    client = Played("a:1", {"a:1": forked(4, "EVERYONE")})
+    client.nodes["a:1"].ancestors[0].terms.add(term=7, position=5)
+    assert next(client.deliveries(after=5, history=OLD, term=7)).through == 5
+    is_stopped(lambda: next(client.deliveries(after=5, history=OLD, term=8)))
+
+
 def test_a_name_outlasts_a_vouch_but_does_not_pass_to_a_rehearsal() -> None:
     client = Played(f"{OLD}@a:1,b:1", {"a:1": node(OTHER), "b:1": forked(5, "EVERYONE")})
     client.append(SALE)

@@ -91,6 +91,11 @@ export class Kestrel {
     return this.#cluster.pin.history;
   }
 
+  /** Store it with a position and its history. It proves that a vouch has kept even the last commits. */
+  get lastSeenTerm(): number {
+    return Number(this.#cluster.pin.term);
+  }
+
   /** The furthest position that this client has written or read. Another process can read `{ atLeast }` that. */
   get lastSeen(): number {
     return Number(this.#cluster.pin.lastSeen);
@@ -217,14 +222,16 @@ export class Kestrel {
     query: model.Query,
     options: model.SubscribeOptions = {},
   ): AsyncGenerator<model.Batch, void> {
-    encode.checkFields("options", options, ["after", "history", "signal", "onRetry"]);
+    encode.checkFields("options", options, ["after", "history", "term", "signal", "onRetry"]);
     const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
     const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOfACall;
+    const term = encode.wholeNumber("term", options.term ?? 0);
     const deadline = () => this.#deadline({ signal });
+    const deliveries = subscribe(this.#cluster, matching, start, history, term, deadline, onRetry);
     try {
-      for await (const { events, through } of subscribe(this.#cluster, matching, start, history, deadline, onRetry)) {
+      for await (const { events, through } of deliveries) {
         yield { events: events.map(decode.event), through: Number(through) };
       }
     } catch (error) {

@@ -216,6 +216,8 @@ export interface SubscribeOptions {
    * only if it may, and the events up to `after` are the same there. Otherwise it throws `OTHER_HISTORY`.
    */
   history?: string;
+  /** What the client's `lastSeenTerm` was when `after` was stored. */
+  term?: number;
   signal?: AbortSignal;
   /** Told why, each time that the subscription has lost its node or found none. It carries on by itself. */
   onRetry?: (reason: string) => void;

@@ -57,6 +57,10 @@ export class Pin {
     if (node.history === this.history) node.ancestors.forEach((each) => this.#ancestors.set(each.history, each));
   }
 
+  get term(): bigint {
+    return this.#lastSeenTerm;
+  }
+
   hasLeft(history: string): boolean {
     return this.#ancestors.has(history);
   }
@@ -81,10 +85,10 @@ export class Pin {
   }
 
   /** @throws InvalidError if a position of `madeIn` may mean other events in the pinned history */
-  admitReader(madeIn: string | undefined, position: bigint): void {
+  admitReader(madeIn: string | undefined, position: bigint, term = 0n): void {
     if (madeIn === undefined || madeIn === this.history) return;
     const ancestor = this.#ancestors.get(madeIn);
-    if (ancestor && allowsReader(ancestor, position)) return;
+    if (ancestor && (allowsReader(ancestor, position) || proves(ancestor, position, term))) return;
     const why =
       ancestor && allowsReader(ancestor, 0n)
         ? `which is the same only up to ${ancestor.sharedThrough}`
@@ -102,9 +106,13 @@ export class Pin {
  */
 function allowsClient(left: Ancestor, { ancestors }: NodeStatus, seen: bigint, term: bigint): boolean {
   if (left.followers !== Ancestor_Followers.EVERYONE || seen <= left.sharedThrough) return allowsReader(left, seen);
-  if (left.terms.length > 0) return left.terms.some((end) => end.term === term && seen <= end.position);
+  if (left.terms.length > 0) return proves(left, seen, term);
   // A node of the previous release lists no terms, which leaves the operator's word.
   return ancestors.slice(0, ancestors.indexOf(left) + 1).every(({ fork }) => seen <= (fork?.position ?? 0n));
+}
+
+function proves({ terms }: Ancestor, seen: bigint, term: bigint): boolean {
+  return terms.some((end) => end.term === term && seen <= end.position);
 }
 
 function allowsReader({ followers, sharedThrough }: Ancestor, checkpoint: bigint): boolean {

@@ -111,17 +111,19 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
 /**
  * History and then live events, for ever.
  * @param history the one that `after` belongs to; undefined for the first that the client pins
+ * @param term of an entry that was committed at or after `after`, or 0
  */
 export async function* subscribe(
   cluster: Cluster,
   query: wire.Query,
   after: bigint,
   history: string | undefined,
+  term: bigint,
   deadline: () => Deadline,
   onRetry?: (reason: string) => void,
 ): AsyncGenerator<wire.Delivery> {
   const admit = () => {
-    cluster.pin.admitReader(history, after);
+    cluster.pin.admitReader(history, after, term);
     history = cluster.pin.history;
   };
   // Otherwise a wrong address or a position beyond the head would look like a quiet log.
@@ -172,7 +174,7 @@ export async function* subscribe(
     onRetry,
   });
   for await (const delivery of deliveries) {
-    if (delivery.through > after) after = delivery.through;
+    if (delivery.through > after) [after, term] = [delivery.through, cluster.pin.term];
     last = delivery.events.at(-1) ?? last;
     yield delivery;
   }

@@ -68,6 +68,15 @@ test("among events that no disk proves committed, a client carries on and a read
   }, stopped);
 });
 
+test("unless it has stored the term that proves them", async (t) => {
+  const { kestrel, status } = await scripted(t, { read: [{ head: 6n }], subscribe: [[{ through: 6n }, HANG]] });
+  const parent = { history: HISTORY, sharedThrough: 4n, followers: EVERYONE, terms: [{ term: 7n, position: 5n }] };
+  Object.assign(status, { history: NEW, ancestors: [parent] });
+  const first = (term: number) => kestrel.subscribeInBatches([], { after: 5, history: HISTORY, term }).next();
+  assert.equal((await first(7)).value?.through, 6);
+  await assert.rejects(first(8), stopped);
+});
+
 test("a list that cannot be meant is refused at once", () => {
   for (const list of ["prod@a:1", "@a:1", `${HISTORY}@`, "a:1,", `${HISTORY}@a:1,${NEW}@b:1`]) {
     assert.throws(() => new Kestrel(list), TypeError);

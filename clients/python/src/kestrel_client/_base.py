@@ -108,6 +108,11 @@ class BaseClient(Generic[ChannelT]):
         return None if history is None else UUID(history)
 
     @property
+    def last_seen_term(self) -> int:
+        """Store it with a position and its history. It proves that a vouch has kept even the last commits."""
+        return self._cluster.pin.term
+
+    @property
     def last_seen(self) -> int:
         """The furthest position that this client has written or seen. Another client can read `at_least` it."""
         return self._cluster.pin.last_seen

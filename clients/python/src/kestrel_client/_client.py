@@ -120,22 +120,22 @@ class Client(BaseClient[grpc.Channel]):
         return self._run(_calls.sum_amounts(self._cluster, query, self._budget(timeout)))
 
     def subscribe(
-        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None
+        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None, term: int = 0
     ) -> Generator[StoredEvent, None, None]:
         """History and then live events, with no gap or duplicate, through any outage, until the client is closed.
 
         `history` is the one that a stored `after` belongs to. If the cluster has a later one by now, the subscription
         carries on only if it may, and the events up to `after` are the same there. Otherwise it raises `Invalid`.
         """
-        with closing(self.deliveries(query, after=after, history=history)) as deliveries:
+        with closing(self.deliveries(query, after=after, history=history, term=term)) as deliveries:
             for delivery in deliveries:
                 yield from delivery.events
 
     def deliveries(
-        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None
+        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None, term: int = 0
     ) -> Generator[Delivery, None, None]:
         """As `subscribe`, but in batches that also report progress when nothing matches. It suits checkpoints."""
-        with closing(Subscription(self._cluster, query, after, history)) as subscription:
+        with closing(Subscription(self._cluster, query, after, history, term)) as subscription:
             while delivery := self._run(subscription.next()):
                 yield delivery
 

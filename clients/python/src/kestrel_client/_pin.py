@@ -61,6 +61,10 @@ class Pin:
             if self.history == node.history:
                 self._ancestors |= ancestors
 
+    @property
+    def term(self) -> int:
+        return self._last_seen_term
+
     def has_left(self, history: str) -> bool:
         return history in self._ancestors
 
@@ -102,7 +106,7 @@ class Pin:
         ancestor = self._ancestors.get(made_in or "")
         return ancestor is not None and ancestor.followers == Ancestor.EVERYONE and position > ancestor.shared_through
 
-    def admit_reader(self, made_in: str | None, position: int) -> str:
+    def admit_reader(self, made_in: str | None, position: int, term: int = 0) -> str:
         """The pinned history. Raises `Invalid` if a position of `made_in` may mean other events there."""
         with self._lock:
             if self.history is None:
@@ -110,7 +114,7 @@ class Pin:
             if made_in is None or made_in == self.history:
                 return self.history
             ancestor = self._ancestors.get(made_in)
-            if ancestor is not None and _allows_reader(ancestor, position):
+            if ancestor is not None and (_allows_reader(ancestor, position) or _proves(ancestor, position, term)):
                 return self.history
             why = "which does not take its place"
             if ancestor is not None and ancestor.followers != Ancestor.NOBODY:
@@ -128,10 +132,14 @@ def _allows_client(left: Ancestor, node: NodeStatus, seen: int, term: int) -> bo
     if left.followers != Ancestor.EVERYONE or seen <= left.shared_through:
         return _allows_reader(left, seen)
     if left.terms:
-        return any(end.term == term and seen <= end.position for end in left.terms)
+        return _proves(left, seen, term)
     # A node of the previous release lists no terms, which leaves the operator's word.
     latest_first = list(node.ancestors)
     return all(seen <= each.fork.position for each in latest_first[: latest_first.index(left) + 1])
+
+
+def _proves(left: Ancestor, seen: int, term: int) -> bool:
+    return any(end.term == term and seen <= end.position for end in left.terms)
 
 
 def _allows_reader(ancestor: Ancestor, checkpoint: int) -> bool:

@@ -25,13 +25,15 @@ _LOG = logging.getLogger("kestrel_client")
 
 
 class Subscription:
-    def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None) -> None:
+    def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None, term: int = 0) -> None:
         self._cluster = cluster
         # The one that `_through` belongs to. None stands for the first that the client pins.
         self._history = cluster.pin.history_of(after) if history is None else str(UUID(str(history)))
         self._query = _wire.query(query)
         self._start = after
         self._through = after
+        # Of an entry that was committed at or after `_through`, or 0.
+        self._term = term
         self._last: pb.StoredEvent | None = None
         self._address = ""
         self._metadata: Metadata = ()
@@ -88,7 +90,7 @@ class Subscription:
         home = yield from self._cluster.choose(budget)
         self._address = yield from self._cluster.for_subscription(home, budget)
         yield from self._cross_a_vouch()
-        self._history = self._cluster.pin.admit_reader(self._history, self._through)
+        self._history = self._cluster.pin.admit_reader(self._history, self._through, self._term)
         yield from self._require_position_in_log()
         self._metadata = self._cluster.metadata(self._history)
         request = pb.SubscribeRequest(query=self._query, after=self._through)
@@ -131,7 +133,7 @@ class Subscription:
             head = yield from _calls.head(self._cluster, Budget(self._patience))
         except Refused as refused:
             raise Setback(str(refused)) from refused
-        self._history = self._cluster.pin.admit_reader(self._history, self._through)
+        self._history = self._cluster.pin.admit_reader(self._history, self._through, self._term)
         if self._through > head:
             message = f"is {self._through}, but the log ends at {head}, so the events between would be skipped"
             raise Invalid("BEYOND_HEAD", "after", message)
@@ -142,7 +144,7 @@ class Subscription:
         if message.events:
             self._last = message.events[-1]
         if message.through > self._through:
-            self._through = message.through
+            self._through, self._term = message.through, self._cluster.pin.term
             self._patience = _PATIENCE_SECONDS
             self._note_progress()
         elif not message.history:

@@ -100,7 +100,11 @@ public final class AsyncClient {
     }
 
     public Subscription subscribe(Query query, Position after, UUID history) {
-        return new Subscription(route, query, after, Objects.requireNonNull(history, "history"), null);
+        return subscribe(query, after, history, 0);
+    }
+
+    public Subscription subscribe(Query query, Position after, UUID history, long term) {
+        return new Subscription(route, query, after, Objects.requireNonNull(history, "history"), term, null);
     }
 
     /**
@@ -108,7 +112,7 @@ public final class AsyncClient {
      * the client is closed, and fails if the subscription or the visitor does.
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
-        Subscription subscription = new Subscription(route, query, after, route.pin.historyOf(after), visitor);
+        Subscription subscription = new Subscription(route, query, after, route.pin.historyOf(after), 0, visitor);
         CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;

@@ -124,6 +124,11 @@ public final class KestrelClient implements AutoCloseable {
         return async.subscribe(query, after, history);
     }
 
+    /** @param term what {@link #termIn} was then. It proves that a vouch has kept even the last commits. */
+    public Subscription subscribe(Query query, Position after, UUID history, long term) {
+        return async.subscribe(query, after, history, term);
+    }
+
     /** The status of the first node to answer, trying the addresses in the order given. */
     public NodeStatus status() {
         return Loop.await(async::status);

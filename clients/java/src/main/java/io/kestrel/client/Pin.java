@@ -190,9 +190,15 @@ final class Pin {
     /** Why a position of that history may mean other events in the pinned one, or null if it does not. */
     @Nullable
     Invalid objectionToReader(@Nullable UUID other, Position position) {
+        return objectionToReader(other, position, 0);
+    }
+
+    /** @param term of an entry that that history committed at or after the position, or 0 */
+    @Nullable
+    Invalid objectionToReader(@Nullable UUID other, Position position, long term) {
         if (other == null || other.equals(history)) return null;
         Ancestor ancestor = ancestor(other).orElse(null);
-        if (ancestor != null && ancestor.allowsReader(position)) return null;
+        if (ancestor != null && ancestor.allowsReader(position, term)) return null;
         String why = ancestor == null || ancestor.followers() == Ancestor.Followers.NOBODY
                 ? "which does not take its place"
                 : "which is the same only up to " + ancestor.sharedThrough();

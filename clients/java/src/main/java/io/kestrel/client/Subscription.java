@@ -47,18 +47,25 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
-        this(route, query, after, route.pin.historyOf(after), null);
+        this(route, query, after, route.pin.historyOf(after), 0, null);
     }
 
     /**
      * @param history the one that {@code after} belongs to; null for the first that the client pins
+     * @param term of an entry that was committed at or after {@code after}, or 0
      * @param visitor is shown the events as they arrive, in place of any delivery
      */
-    Subscription(Route route, Query query, Position after, @Nullable UUID history, @Nullable EventVisitor visitor) {
+    Subscription(
+            Route route,
+            Query query,
+            Position after,
+            @Nullable UUID history,
+            long term,
+            @Nullable EventVisitor visitor) {
         Limits.validate(query);
         feed = new Feed<>(
                 route,
-                new Source(route, query, after, history, visitor),
+                new Source(route, query, after, history, term, visitor),
                 route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS,
                 null);
     }
@@ -135,11 +142,19 @@ public final class Subscription implements AutoCloseable {
         private final LastMatch lastMatch;
         private Position through;
         private @Nullable UUID history;
+        private long term;
         private boolean advanced;
         private long beganAtTick = Long.MAX_VALUE;
 
-        Source(Route route, Query query, Position after, @Nullable UUID history, @Nullable EventVisitor visitor) {
+        Source(
+                Route route,
+                Query query,
+                Position after,
+                @Nullable UUID history,
+                long term,
+                @Nullable EventVisitor visitor) {
             this.history = history;
+            this.term = term;
             this.visitor = visitor;
             this.route = route;
             this.query = query;
@@ -166,6 +181,7 @@ public final class Subscription implements AutoCloseable {
             if (advanced) through = delivery.through();
             else route.headSearch.begin();
             route.see(delivery.through().value(), AppliedTerm.in(bytes, length));
+            if (advanced) term = history == null ? 0 : route.pin.termIn(history);
             lastMatch.note(delivery.events());
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);
@@ -203,7 +219,7 @@ public final class Subscription implements AutoCloseable {
                 if (found == LastMatch.Comparison.PENDING) return null;
                 if (found == LastMatch.Comparison.SAME) history = route.history();
             }
-            Invalid objection = route.pin.objectionToReader(history, through);
+            Invalid objection = route.pin.objectionToReader(history, through, term);
             if (objection != null) return new InvalidRequestException(objection);
             history = route.history();
             if (through.value() <= route.lastSeen()) return null;

@@ -12,6 +12,7 @@ import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -154,7 +155,7 @@ class NewHistoryTest extends RealProcessTest {
 
     /** The one other voter that had the sale is gone, and the power failed before its commit was on any disk. */
     @Test
-    void afterATrueVouchAnEventSourceThatHadTheLastCommitCarriesOn() throws IOException {
+    void afterATrueVouchAReaderThatHadTheLastCommitCarriesOn() throws IOException {
         start(3);
         committed(client().append(sale("A1", "ada")));
         logOfEveryNode();
@@ -170,6 +171,9 @@ class NewHistoryTest extends RealProcessTest {
                         .allMatch(name -> Files.exists(base.dataDir().resolve(name))));
         for (String name : checkpoints) Files.copy(base.dataDir().resolve(name), before.resolve(name));
         committed(at(base).settle(sale("A2", "ada")));
+        KestrelClient reader = client();
+        assertThat(reader.count(Query.ALL)).isEqualTo(2);
+        long term = reader.termIn(old);
         String lastId = lastIdAfterAnEvent(old + ":1", base);
         cluster.killAll();
         for (String name : checkpoints)
@@ -183,6 +187,9 @@ class NewHistoryTest extends RealProcessTest {
 
         assertThat(firstEventAfter(old + ":2", base)).isEqualTo(REFUSED);
         assertThat(firstEventAfter(lastId, base)).contains("fan:bo");
+        try (var resumed = client().subscribe(Query.ALL, Position.of(2), old, term)) {
+            await("the next sale", () -> resumed.next().through().value() == 3);
+        }
     }
 
     /** Every voter is dead afterwards. */
