@@ -28,6 +28,8 @@ subscribers that each have a connection.
 **Still open.** [HTTP reads on a returned voter](http-reads-starve-on-a-returned-voter.md) were not looked into. Idle
 gRPC connections can still reach the limit on connections.
 
-An independent check counted 329 subscribers on a small replica, where the guide said 450. It also found that about 500
-idle HTTP connections still keep every new one out, as on `d09e3105` (`gate-idle-connections-get-appends-refused`).
-Closing after every answer had prevented that. The fix to try is to close the longest idle connection for a new one.
+An independent check counted 329 subscribers on a small replica, where the guide says 450, and found that about 500 idle
+connections kept every new one out, where it says 900. The charges were too high. By the live heap of a small replica, over 250 of
+each, an idle HTTP connection holds 3.3 KB, and a subscriber 11.3 KB with its connection. They were charged 20 and 36 KiB, and
+now are 8 and 20, with 6 more for TLS. Both cases of `SmallNodeCapacityTest` failed before, at 515 and 327. Closing the longest
+idle connection for a new one was not built, so the limit on connections still keeps new ones out.

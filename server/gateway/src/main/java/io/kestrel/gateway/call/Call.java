@@ -69,7 +69,7 @@ public final class Call {
     /** A virtual thread and its stack, which may wait in the store long after the client has gone. */
     private static final int THREAD_BYTES = 6 << 10;
     /** The little that is encoded but not yet sent. */
-    private static final int STREAM_BYTES = 10 << 10;
+    private static final int STREAM_BYTES = 6 << 10;
     /** The node keeps each tag and type of a subscription in a table. */
     private static final int SUBSCRIBED_NAME_BYTES = 128;
 

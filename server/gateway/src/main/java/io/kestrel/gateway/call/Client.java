@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * charges for the connection itself. Only its event loop may use it.
  */
 public final class Client extends ChannelInboundHandlerAdapter {
-    /** Its codec's buffers and tables. */
-    private static final int CONNECTION_BYTES = 20 << 10;
+    /** Its codec's buffers and tables. An idle one over HTTP holds under half of this. */
+    private static final int CONNECTION_BYTES = 8 << 10;
     /** Its keys and state, most of them outside the heap. */
-    private static final int TLS_BYTES = 8 << 10;
+    private static final int TLS_BYTES = 6 << 10;
     /** The charge for the connection covers so much of its unfinished frames or lines. */
     private static final int FREE_BUFFER_BYTES = 2 << 10;
     /** So much it may hold even when there is no room, since any request can be split on its way. */
