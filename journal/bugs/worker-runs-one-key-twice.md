@@ -24,12 +24,20 @@ That let later messages run beside a handler that hangs. And two processes could
 | **Workers have names, and list their handlers every second. The log has the names of the busy ones.** | Chosen (`RunningHandlers`). |
 
 A new leader deals nothing until it has heard those, or for 15 s. A handler that outlasts its message keeps its keys against every other
-message, at the leader and in its own worker. Its own message is still tried again and parked, which keeps the earlier fix.
+message. Its own message is still tried again and parked, which keeps the earlier fix. At first it kept its keys even then. But parking is
+promised to let later messages go, so now it does (`parkingLetsLaterMessagesGoBesideAHandlerThatHangs`).
 
-That costs availability: a handler that never ends holds up its keys until its process is restarted, parked or not. An ordered consumer
+That costs availability: a handler that never ends holds up its keys until its process is restarted, if another attempt has succeeded. An ordered consumer
 resumes up to a second later after an election, or 15 s if a busy worker has died too. Each worker makes a call a second.
 Two tests of `WorkerFaultsTest` failed for each client without it. `RunningHandlersTest` is the seeded one.
 
 **What is left.** A worker that is frozen or cut off for 15 s cannot be told from a dead one. Its appends cannot overlap, because of the receipts.
+A handler whose message is parked can overlap with later ones, unless the consumer is strict. If that message is then discarded, a new leader
+takes it for acknowledged, and gives the handler its keys again.
 
 **Test.** `WorkersTest`, for all three clients. **Cost.** A worker of an ordered consumer reads every event's tags. Three fields in the answer.
+
+**Handlers that hang used up a worker's places.** An independent check of the clients found that four such messages, with four attempts
+each, stopped a worker for good. So up to 256 that are passed over give up their places, and Java's `problem()` says when all hang.
+A `concurrency` of 1 stays strict, since such a handler may not be safe to run twice at once.
+`WorkerFaultsTest.handlersThatHangGiveUpTheirPlaces` shows it.

@@ -15,19 +15,27 @@ export interface Settings {
 
 /**
  * The messages and order keys that one worker's handlers are at. The leader lets a key go once its message is
- * acknowledged, which a handler may do before it ends. One that hangs lets its own message be tried again in the end,
- * or that could never be parked.
+ * acknowledged, which a handler may do before it ends. One that hangs loses its keys in the end, and leaves it to the
+ * leader what may run beside it.
  */
 export class BusyKeys {
-  readonly #busy = new Map<number | string, { position: number; freed: Promise<boolean>; until: number }[]>();
+  readonly #busy = new Map<number | string, { freed: Promise<boolean>; until: number }[]>();
+
+  /** How many handlers count as hung. */
+  hung(): number {
+    const now = performance.now();
+    let count = 0;
+    for (const [key, claims] of this.#busy)
+      if (typeof key === "number") count += claims.filter(({ until }) => until <= now).length;
+    return count;
+  }
 
   /** Gives the function that releases them, or nothing if one of them stays busy. */
   async take({ position, events }: Message, { orderBy, ackWithinMillis }: Settings): Promise<(() => void) | undefined> {
     const tags = orderBy ? events.flatMap((event) => event.tags) : [];
     const keys = [position, ...new Set(tags.filter((tag) => tag.startsWith(orderBy)))];
     const claimsOn = (key: number | string) => this.#busy.get(key) ?? [];
-    const firstBusy = () =>
-      keys.flatMap(claimsOn).find((claim) => claim.position !== position || claim.until > performance.now())?.freed;
+    const firstBusy = () => keys.flatMap(claimsOn).find((claim) => claim.until > performance.now())?.freed;
     let timeIsUp: Promise<boolean> | undefined;
     for (let freed = firstBusy(); freed; freed = firstBusy()) {
       timeIsUp ??= sleep(LONGEST_WAIT_MILLIS, false);
@@ -36,7 +44,7 @@ export class BusyKeys {
     let onFreed: (freed: boolean) => void;
     const freed = new Promise<boolean>((resolve) => (onFreed = resolve));
     const until = performance.now() + Math.max(LEAST_CLAIM_MILLIS, 2 * (ackWithinMillis || DEFAULT_ACK_WITHIN_MILLIS));
-    for (const key of keys) this.#busy.set(key, [...claimsOn(key), { position, freed, until }]);
+    for (const key of keys) this.#busy.set(key, [...claimsOn(key), { freed, until }]);
     return () => {
       for (const key of keys) {
         const others = claimsOn(key).filter((claim) => claim.freed !== freed);

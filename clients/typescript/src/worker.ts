@@ -9,6 +9,8 @@ import { resumeTrace } from "./traces.js";
 const POLL_MILLIS = 500;
 const LONGEST_RETRY_MILLIS = 300_000;
 const BUSY_KEY_RETRY_MILLIS = 500;
+/** So many handlers that hang give up their places, but never the only one. */
+const MOST_PASSED_OVER = 256;
 
 export type Handler = (message: Message) => unknown;
 
@@ -105,11 +107,14 @@ export async function work(
     });
   try {
     while (!signal?.aborted && !closing.aborted) {
-      if (running.size === concurrency) {
+      const room = concurrency + (concurrency > 1 ? Math.min(busyKeys.hung(), MOST_PASSED_OVER) : 0) - running.size;
+      if (room <= 0) {
+        const timer = setTimeout(() => onRoom?.(), POLL_MILLIS);
         await new Promise<void>((resolve) => (onRoom = resolve));
+        clearTimeout(timer);
         continue;
       }
-      const { messages, ...settings } = await poll(concurrency - running.size);
+      const { messages, ...settings } = await poll(room);
       for (const message of await confirm(messages)) {
         const task = handle(message, settings).finally(() => {
           confirmations.forget(message);

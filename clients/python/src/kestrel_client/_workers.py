@@ -33,6 +33,8 @@ _BUSY_KEY_RETRY_SECONDS = 0.5
 # A handler counts as hung after twice `ack_within`, but never sooner than this.
 _LEAST_CLAIM_SECONDS = 15
 _DEFAULT_ACK_WITHIN_SECONDS = 30
+# So many handlers that hang give up their places.
+_MOST_PASSED_OVER = 256
 
 
 class Run(Protocol):
@@ -55,7 +57,7 @@ class _Job:
 class _BusyKeys:
     """The keys of the running handlers. The leader lets a key go once its message is acknowledged, which may be sooner.
 
-    A handler that hangs lets its own message be tried again in the end, or that could never be parked.
+    A handler that hangs loses its keys in the end, and leaves it to the leader what may run beside it.
     """
 
     def __init__(self) -> None:
@@ -63,12 +65,15 @@ class _BusyKeys:
 
     def try_to_take(self, job: _Job) -> bool:
         now = time.monotonic()
-        claims = (claim for key in job.keys for claim in self._claims.get(key, ()))
-        if any(other.message.position != job.message.position or until > now for other, until in claims):
+        if any(until > now for key in job.keys for _, until in self._claims.get(key, ())):
             return False
         for key in job.keys:
             self._claims.setdefault(key, []).append((job, now + job.claim_seconds))
         return True
+
+    def hung(self) -> int:
+        now = time.monotonic()
+        return sum(until <= now for key, claims in self._claims.items() if isinstance(key, int) for _, until in claims)
 
     def release(self, job: _Job) -> None:
         for key in job.keys:
@@ -84,7 +89,7 @@ class _Worker:
             raise ValueError(f"concurrency must be at least 1, not {concurrency}")
         self._calls = calls.of_a_new_worker()
         self._name = name
-        self._concurrency = min(concurrency, _MOST_MESSAGES)
+        self._concurrency = min(concurrency, _MOST_MESSAGES - _MOST_PASSED_OVER)
         self._held: set[Receipt] = set()
         self._handled: list[Receipt] = []
         self._busy = _BusyKeys()
@@ -92,6 +97,10 @@ class _Worker:
 
     def _goes_on(self) -> bool:
         return not (self._interrupted or self._calls.closed)
+
+    def _places(self) -> int:
+        """The only place is never given up, since its handler may not be safe to run twice at once."""
+        return 1 if self._concurrency == 1 else self._concurrency + min(self._busy.hung(), _MOST_PASSED_OVER)
 
     def _poll(self, most: int) -> Steps[list[_Job]]:
         try:
@@ -185,7 +194,13 @@ class ThreadWorker(_Worker):
             while len(handlers) < self._concurrency:
                 handlers.append(self._start(self._handle_all))
             while self._goes_on() and not stop.is_set():
-                self._receive()
+                with self._changed:
+                    places = self._places()
+                # Some versions of Python start no thread once the main one has returned.
+                with contextlib.suppress(RuntimeError):
+                    while len(handlers) < places:
+                        handlers.append(self._start(self._handle_all))
+                self._receive(min(places, len(handlers)))
         except BaseException as failure:
             self._failure = failure
         for _ in handlers:
@@ -199,12 +214,12 @@ class ThreadWorker(_Worker):
             with self._confirming:
                 self._run(self._confirm([]))
 
-    def _receive(self) -> None:
+    def _receive(self, places: int) -> None:
         with self._changed:
-            if self._unfinished == self._concurrency:
-                self._changed.wait()
+            if self._unfinished >= places:
+                self._changed.wait(_POLL_SECONDS)
                 return
-        if jobs := self._run(self._poll(self._concurrency - self._unfinished)):
+        if jobs := self._run(self._poll(places - self._unfinished)):
             with self._confirming:
                 jobs = self._run(self._confirm(jobs))
         for job in jobs:
@@ -280,9 +295,9 @@ class TaskWorker(_Worker):
         try:
             while self._goes_on():
                 running = {task for task in running if not task.done()}
-                if len(running) == self._concurrency:
-                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-                elif jobs := await self._run(self._poll(self._concurrency - len(running))):
+                if (room := self._places() - len(running)) <= 0:
+                    await asyncio.wait(running, timeout=_POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                elif jobs := await self._run(self._poll(room)):
                     async with self._confirming:
                         jobs = await self._run(self._confirm(jobs))
                     running.update(asyncio.create_task(self._handle_and_forget(job)) for job in jobs)

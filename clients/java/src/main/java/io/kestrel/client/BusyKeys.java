@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages and order keys that one worker's handlers are at. The leader lets a key go once its message is acknowledged, which a handler
- * may do before it ends. One that hangs lets its own message be tried again in the end, or that could never be parked.
+ * may do before it ends. One that hangs loses its keys in the end, and leaves it to the leader what may run beside it.
  */
 final class BusyKeys {
     /** Enough for a handler to return whose append has just acknowledged its message. */
@@ -26,7 +26,7 @@ final class BusyKeys {
     /** Twice the default, for a node that does not name its {@code ackWithin}. */
     private static final long DEFAULT_CLAIM_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    record Claim(Position position, Set<Object> keys, long untilNanos) {}
+    record Claim(Set<Object> keys, long untilNanos) {}
 
     private final Map<Object, List<Claim>> claims = new HashMap<>();
 
@@ -47,7 +47,7 @@ final class BusyKeys {
     synchronized @Nullable Claim take(ConsumerMessage message, String orderBy, Duration ackWithin) {
         Set<Object> keys = keysOf(message, orderBy);
         long deadlineNanos = System.nanoTime() + LONGEST_WAIT_NANOS;
-        while (isAnyBusy(message.position(), keys)) {
+        while (isAnyBusy(keys)) {
             long leftNanos = deadlineNanos - System.nanoTime();
             if (leftNanos <= 0) return null;
             try {
@@ -58,19 +58,30 @@ final class BusyKeys {
         }
         long claimNanos =
                 ackWithin.isZero() ? DEFAULT_CLAIM_NANOS : Math.max(LEAST_CLAIM_NANOS, 2 * ackWithin.toNanos());
-        var claim = new Claim(message.position(), keys, System.nanoTime() + claimNanos);
+        var claim = new Claim(keys, System.nanoTime() + claimNanos);
         for (Object key : keys)
             claims.computeIfAbsent(key, free -> new ArrayList<>(1)).add(claim);
         return claim;
     }
 
-    private boolean isAnyBusy(Position position, Set<Object> keys) {
+    private boolean isAnyBusy(Set<Object> keys) {
         for (Object key : keys) {
             for (Claim claim : claims.getOrDefault(key, List.of())) {
-                if (!claim.position().equals(position) || claim.untilNanos() - System.nanoTime() > 0) return true;
+                if (claim.untilNanos() - System.nanoTime() > 0) return true;
             }
         }
         return false;
+    }
+
+    /** How many handlers count as hung. */
+    synchronized int hung() {
+        int count = 0;
+        long nowNanos = System.nanoTime();
+        for (Map.Entry<Object, List<Claim>> onKey : claims.entrySet()) {
+            if (!(onKey.getKey() instanceof Position)) continue;
+            for (Claim claim : onKey.getValue()) count += claim.untilNanos() - nowNanos <= 0 ? 1 : 0;
+        }
+        return count;
     }
 
     synchronized void release(Claim claim) {

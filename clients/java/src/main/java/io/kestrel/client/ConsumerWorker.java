@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
@@ -39,12 +40,15 @@ public final class ConsumerWorker implements AutoCloseable {
     /** A message is given back if it has found no free thread for so long. */
     private static final long LONGEST_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** So many handlers that hang give up their places. None does if there is only one, whose handler may not be safe for threads. */
+    private static final int MOST_PASSED_OVER = 256;
+
     private static final long LONGEST_RETRY_SECONDS = 300;
     private static final Nack KEY_IS_BUSY = new Nack(false, "", Duration.ofMillis(500));
 
     /**
-     * It is called on several threads at once, but never for two messages with an order key in common. If a call hangs, its own
-     * message is tried again beside it, once it has lasted both twice {@code ackWithin} and 15 s.
+     * It is called on several threads at once, but never for two messages with an order key in common. A call that hangs is passed over
+     * once it has lasted both twice {@code ackWithin} and 15 s: by its own message, and once that is parked, by later ones.
      */
     public interface Handler {
         void handle(ConsumerMessage message) throws Exception;
@@ -59,7 +63,7 @@ public final class ConsumerWorker implements AutoCloseable {
     private final String consumer;
     private final int concurrency;
     private final Handler handler;
-    private final List<Thread> threads = new ArrayList<>();
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final BusyKeys busyKeys = new BusyKeys();
     private final Confirmations confirmations;
 
@@ -70,6 +74,11 @@ public final class ConsumerWorker implements AutoCloseable {
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final List<Receipt> handled = new ArrayList<>();
     private final Map<Nack, List<Receipt>> failed = new LinkedHashMap<>();
+    /** Its concurrency, and one more for each handler that has been passed over. */
+    private int places;
+
+    private int handlerThreads;
+    private long countedHungNanos = System.nanoTime();
     private int running;
     private boolean receives = true;
     /** Not with only one attempt, or after a crash even the messages that it had not begun on would have to run alone. */
@@ -81,11 +90,14 @@ public final class ConsumerWorker implements AutoCloseable {
 
     private volatile boolean closed;
     private volatile @Nullable String problem;
+    private volatile boolean allHang;
 
     private ConsumerWorker(ConsumerClient client, String consumer, int concurrency, Handler handler) {
         this.client = client;
         this.consumer = consumer;
         this.concurrency = concurrency;
+        this.places = concurrency;
+        this.handlerThreads = concurrency;
         this.handler = handler;
         this.confirmations = new Confirmations(client, consumer);
     }
@@ -96,23 +108,24 @@ public final class ConsumerWorker implements AutoCloseable {
         worker.addThread("confirm", worker.confirmations::repeatUntilClosed);
         worker.addThread("ack", worker::reportAll);
         for (int i = 0; i < concurrency; i++) worker.addThread(String.valueOf(i), worker::handleAll);
-        worker.threads.forEach(Thread::start);
+        List.copyOf(worker.threads).forEach(Thread::start);
         return worker;
     }
 
-    private void addThread(String role, Runnable work) {
+    private Thread addThread(String role, Runnable work) {
         var thread = new Thread(work, "kestrel-" + consumer + "-" + role);
         thread.setDaemon(false);
         threads.add(thread);
+        return thread;
     }
 
     public String consumer() {
         return consumer;
     }
 
-    /** Why its last call for messages failed, if it did. It keeps trying. */
+    /** Why its last call for messages failed, if it did, or that all of its handlers hang. It keeps trying. */
     public Optional<String> problem() {
-        return Optional.ofNullable(problem);
+        return Optional.ofNullable(allHang ? "all of its handlers hang" : problem);
     }
 
     /** Waits for the handlers that are running and acknowledges their messages. It gives back those that it has not begun on. */
@@ -121,7 +134,8 @@ public final class ConsumerWorker implements AutoCloseable {
         closed = true;
         if (threads.contains(Thread.currentThread())) return;
         try {
-            for (Thread thread : threads) thread.join();
+            // The first may still add others.
+            for (int i = 0; i < threads.size(); i++) threads.get(i).join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -147,8 +161,19 @@ public final class ConsumerWorker implements AutoCloseable {
     @SuppressWarnings("WaitNotInLoop") // Its caller has the loop.
     private int awaitRoom() throws InterruptedException {
         if (room() <= 0) roomMade.awaitNanos(LOOK_AHEAD_NANOS);
-        if (running == concurrency) giveBackOlderThan(LONGEST_STALL_NANOS);
+        if (System.nanoTime() - countedHungNanos > POLL.toNanos()) passOverHung();
+        if (running >= places) giveBackOlderThan(LONGEST_STALL_NANOS);
         return room();
+    }
+
+    private void passOverHung() {
+        countedHungNanos = System.nanoTime();
+        int hung = busyKeys.hung();
+        places = concurrency == 1 ? 1 : concurrency + Math.min(hung, MOST_PASSED_OVER);
+        if (hung >= places && !allHang) LOG.warn("All {} handlers of the worker of {} hang.", hung, consumer);
+        allHang = hung >= places;
+        while (handlerThreads < places)
+            addThread(String.valueOf(handlerThreads++), this::handleAll).start();
     }
 
     private int room() {
@@ -156,13 +181,13 @@ public final class ConsumerWorker implements AutoCloseable {
         if (ageNanos >= LOOK_AHEAD_NANOS) {
             // Idle threads say nothing about how long a message takes.
             handledLastPeriod =
-                    running < concurrency ? Math.max(handledThisPeriod, handledLastPeriod / 2) : handledThisPeriod;
+                    running < places ? Math.max(handledThisPeriod, handledLastPeriod / 2) : handledThisPeriod;
             handledThisPeriod = 0;
             periodStartNanos += ageNanos;
         }
         if (handled.size() >= ConsumerLimits.MESSAGES) return 0;
         int ahead = looksAhead ? Math.max(handledThisPeriod, handledLastPeriod) : 0;
-        return Math.min(concurrency + ahead, ConsumerLimits.MESSAGES) - running - waiting.size() - failed.size();
+        return Math.min(places + ahead, ConsumerLimits.MESSAGES) - running - waiting.size() - failed.size();
     }
 
     private void receive(int room) {
@@ -235,6 +260,11 @@ public final class ConsumerWorker implements AutoCloseable {
     private Optional<Waiting> take() {
         while (waiting.isEmpty() && receives) messageCame.awaitUninterruptibly();
         if (waiting.isEmpty()) return Optional.empty();
+        if (handlerThreads > places) {
+            handlerThreads--;
+            messageCame.signal();
+            return Optional.empty();
+        }
         // Each thread wakes the next, so quick handlers wake few.
         if (waiting.size() > 1) messageCame.signal();
         running++;

@@ -11,7 +11,8 @@ import java.util.List;
 
 /**
  * The same worker in each client's language, as a process. Its handler leaves a file with the name of the event's type. The first call for
- * a {@code Slow} then waits for the file {@code go}, and every call for a {@code Poison} ends the process once that one has begun.
+ * a {@code Slow} then waits for the file {@code go}, as each for a {@code Hung} does.
+ * Every call for a {@code Poison} ends the process once that one has begun.
  */
 enum ScriptedWorker {
     JAVA,
@@ -31,7 +32,7 @@ enum ScriptedWorker {
                 mark = pathlib.Path(folder, message.events[0].event.type)
                 is_first = not mark.exists()
                 mark.touch()
-                if mark.name == "Slow" and is_first:
+                if mark.name == "Hung" or (mark.name == "Slow" and is_first):
                     wait_for("go")
                 if mark.name == "Poison":
                     wait_for("Slow")
@@ -48,7 +49,7 @@ enum ScriptedWorker {
             await new Kestrel(address).consumers.work("mail", async ({ events: [{ type }] }) => {
               const isFirst = !existsSync(`${folder}/${type}`);
               writeFileSync(`${folder}/${type}`, "");
-              if (type === "Slow" && isFirst) await waitFor("go");
+              if (type === "Hung" || (type === "Slow" && isFirst)) await waitFor("go");
               if (type === "Poison") await waitFor("Slow").then(() => process.exit(1));
             }, { concurrency: Number(concurrency) });
             """;
@@ -99,7 +100,7 @@ enum ScriptedWorker {
                 .work(CONSUMER, Integer.parseInt(arguments[2]), message -> {
                     String type = message.events().getFirst().event().type();
                     boolean isFirst = folder.resolve(type).toFile().createNewFile();
-                    if (type.equals("Slow") && isFirst) waitFor(folder.resolve("go"));
+                    if (type.equals("Hung") || (type.equals("Slow") && isFirst)) waitFor(folder.resolve("go"));
                     if (type.equals("Poison")) {
                         waitFor(folder.resolve("Slow"));
                         Runtime.getRuntime().halt(1);

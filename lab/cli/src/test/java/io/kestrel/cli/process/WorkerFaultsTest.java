@@ -83,16 +83,54 @@ class WorkerFaultsTest extends RealProcessTest {
 
     @ParameterizedTest
     @EnumSource
-    void aHandlerThatHangsKeepsItsKeyAlthoughItsMessageIsParked(ScriptedWorker worker) throws Exception {
+    void parkingLetsLaterMessagesGoBesideAHandlerThatHangs(ScriptedWorker worker) {
         consumers.put(BY_FAN.ackWithin(Duration.ofSeconds(1)));
+        append("Hung", "fan:ada");
+        append("Refunded", "fan:ada");
+
+        launch(worker, 2);
+
+        await("the refund", () -> Files.exists(dir.resolve("Refunded")));
+        consumers.put(BY_FAN.ackWithin(Duration.ofHours(1)));
+        append("Slow", "fan:bob");
+        await("a busy worker", () -> Files.exists(dir.resolve("Slow")));
+        changeLeader();
+        append("Sold", "fan:ada");
+        await("the next sale", () -> Files.exists(dir.resolve("Sold")));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHandlerThatHangsKeepsItsKeyAlthoughAnotherWorkerAcknowledgesItsMessage(ScriptedWorker worker)
+            throws Exception {
+        consumers.put(BY_FAN.maxAttempts(1000).ackWithin(Duration.ofSeconds(1)));
         beginASlowSale(worker);
 
-        await("the parking", () -> consumers.list().getFirst().parked() == 1);
+        await(
+                "another attempt",
+                () -> consumers.receive(CONSUMER, 1, Duration.ofSeconds(1)).stream()
+                        .anyMatch(again -> consumers
+                                .ack(CONSUMER, List.of(again.receipt()))
+                                .isEmpty()));
 
         assertThat(consumers.receive(CONSUMER, 1, Duration.ofSeconds(1))).isEmpty();
         consumers.put(BY_FAN.ackWithin(Duration.ofHours(1)));
         changeLeader();
         requireThatOnlyItsKeyWaits();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void handlersThatHangGiveUpTheirPlaces(ScriptedWorker worker) {
+        consumers.put(BY_FAN.ackWithin(Duration.ofSeconds(1)));
+        append("Hung", "fan:ada");
+        append("Hung", "fan:bob");
+        launch(worker, 2);
+        await("the parking", () -> consumers.list().getFirst().parked() == 2);
+
+        append("Sold", "fan:cy");
+
+        await("the other fan's sale", () -> Files.exists(dir.resolve("Sold")));
     }
 
     private void beginASlowSale(ScriptedWorker worker) {

@@ -593,7 +593,12 @@ final class Dispatcher {
         changedErrorBytes += error.length();
         message.serial = OpenMessage.NO_RECEIPT;
         if (definition.strict()) move(message, State.HELD);
-        else settle(message);
+        else giveUp(message);
+    }
+
+    private void giveUp(OpenMessage message) {
+        handlers.onGivenUp(message.position);
+        settle(message);
     }
 
     /** Has every message that is parked now replayed, as room allows. Returns how many those are. */
@@ -653,7 +658,7 @@ final class Dispatcher {
     boolean discard(long position) {
         if (definition.strict()) {
             if (isUnrestored(position)) return false;
-            settle(held(position));
+            giveUp(held(position));
         }
         unpark(position);
         return true;

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The handlers that one consumer's named workers say are running. A handler can outlast its receipt, its message and its leader, and no
- * other message on its order keys may go out until it has ended. It ends when its receipt is used, even in vain, or its worker stops
- * confirming it.
+ * other message on its order keys may go out until it has ended. It ends when its receipt is used, even in vain, its worker stops
+ * confirming it, or its message is given up.
  *
  * <p>The log records only which workers are busy. A new leader deals nothing until each has said what it runs, or has been silent too long.
  */
@@ -138,6 +138,11 @@ final class RunningHandlers {
             remove(byKey, key, handler);
             keyBytes -= OrderKeys.heapBytes(key);
         }
+    }
+
+    /** Parking lets later messages go, even beside a handler that hangs. */
+    void onGivenUp(long position) {
+        List.copyOf(byPosition.getOrDefault(position, List.of())).forEach(handler -> end(handler.lease));
     }
 
     /** The message no longer holds its keys, so the handlers that are still at it must. */

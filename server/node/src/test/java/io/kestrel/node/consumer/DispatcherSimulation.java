@@ -247,7 +247,7 @@ final class DispatcherSimulation {
         return dealt;
     }
 
-    private boolean mayBePassed(long position) {
+    boolean mayBePassed(long position) {
         return !definition.strict() && everParked.contains(position);
     }
 

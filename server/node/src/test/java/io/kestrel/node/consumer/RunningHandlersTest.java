@@ -83,6 +83,7 @@ class RunningHandlersTest {
                 .flatMap(worker -> worker.jobs.stream())
                 .map(job -> job.lease.position())
                 .distinct()
+                .filter(position -> !world.mayBePassed(position))
                 .map(position -> Objects.requireNonNull(world.log.get(position)))
                 .toList();
         for (MessageOutline one : running) {
