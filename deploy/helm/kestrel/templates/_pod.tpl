@@ -132,7 +132,7 @@ volumes:
   {{- $advice := "Set tls.secretName and tokens.secretName, or insecure=true on a network where you trust everyone." }}
   - name: tls
     secret:
-      secretName: {{ required $advice .Values.tls.secretName | quote }}
+      secretName: {{ $votes | ternary "" .Values.tls.replicasSecretName | default (required $advice .Values.tls.secretName) | quote }}
       defaultMode: 288 # 0440
       items:
         - {key: ca.crt, path: ca.pem}

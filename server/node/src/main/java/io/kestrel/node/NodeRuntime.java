@@ -113,7 +113,7 @@ final class NodeRuntime implements AutoCloseable {
                         && copied.segments().install(config, incidents)
                 ? copied.segments()
                 : null;
-        PeerNetwork network = own(PeerNetwork.open(config.peer()));
+        PeerNetwork network = own(PeerNetwork.open(config.peer().withReplicaRights(ReplicaCalls::include)));
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());

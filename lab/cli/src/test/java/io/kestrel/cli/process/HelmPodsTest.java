@@ -62,30 +62,45 @@ class HelmPodsTest extends RealProcessTest {
         // The pods' addresses are only for this JVM, which cannot look their names up.
         String hosts = "nodes=*.tickets-nodes.shop.svc.cluster.local,"
                 + IntStream.range(0, 6).mapToObj(HelmPodsTest::address).collect(Collectors.joining(","));
-        CommandRun.of("certs", "--cluster=tickets", "--out=" + secrets.dir(), hosts)
+        CommandRun.of(
+                        "certs",
+                        "--cluster=tickets",
+                        "--out=" + secrets.dir(),
+                        hosts,
+                        "--replica",
+                        hosts.replaceFirst("nodes=", "replicas="))
                 .succeeded();
         kubelet = closedAfterwards(new Kubelet(
                 dir.resolve("pods"),
                 Map.of(
                         "tickets-tls",
-                                Map.of(
-                                        "tls.crt",
-                                        file("nodes/node.pem"),
-                                        "tls.key",
-                                        file("nodes/node.key"),
-                                        "ca.crt",
-                                        file("ca.pem")),
-                        "tickets-tokens", Map.of("tokens", file("tokens")),
+                        Map.of(
+                                "tls.crt",
+                                file("nodes/node.pem"),
+                                "tls.key",
+                                file("nodes/node.key"),
+                                "ca.crt",
+                                file("ca.pem")),
+                        "tickets-replicas-tls",
+                        Map.of(
+                                "tls.crt",
+                                file("replicas/node.pem"),
+                                "tls.key",
+                                file("replicas/node.key"),
+                                "ca.crt",
+                                file("ca.pem")),
+                        "tickets-tokens",
+                        Map.of("tokens", file("tokens")),
                         "bucket",
-                                Map.of(
-                                        "AWS_ACCESS_KEY_ID",
-                                        TestCredentials.ACCESS_KEY,
-                                        "AWS_SECRET_ACCESS_KEY",
-                                        TestCredentials.SECRET_KEY,
-                                        "AWS_REGION",
-                                        "us-east-1",
-                                        "AWS_EC2_METADATA_DISABLED",
-                                        "true"))));
+                        Map.of(
+                                "AWS_ACCESS_KEY_ID",
+                                TestCredentials.ACCESS_KEY,
+                                "AWS_SECRET_ACCESS_KEY",
+                                TestCredentials.SECRET_KEY,
+                                "AWS_REGION",
+                                "us-east-1",
+                                "AWS_EC2_METADATA_DISABLED",
+                                "true"))));
         http = HttpClient.newBuilder()
                 .sslContext(secrets.trust())
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -98,7 +113,8 @@ class HelmPodsTest extends RealProcessTest {
     @Test
     void salesGoOnWhileEveryPodTakesAnothersAddressAndTheArchiveRestoresThem() throws IOException {
         FaultyBucket bucket = closedAfterwards(new FaultyBucket(dir.resolve("bucket"), 0));
-        String values = Chart.SECURE + ports + ",voters.count=3,archive.secretName=bucket";
+        String values = Chart.SECURE + ports
+                + ",voters.count=3,archive.secretName=bucket,tls.replicasSecretName=tickets-replicas-tls";
         Chart chart = Chart.with(values
                 + ",replicas.count=1,replicas.keepLocal=7d,voters.extraArgs={--archive-interval-ms=500},archive.url="
                 + bucket.location());

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -70,13 +71,12 @@ final class Authority {
     }
 
     /** Fills the folder that a node is given with {@code --tls}. */
-    void issue(Path folder, String cluster, String id, Collection<String> hosts, Duration life)
+    void issue(Path folder, List<String> uris, String id, Collection<String> hosts, Duration life)
             throws IOException, GeneralSecurityException {
         KeyPair pair = newKeys();
         GeneralName[] names = Stream.concat(
                         hosts.stream().map(Authority::nameOf),
-                        Stream.of(
-                                new GeneralName(GeneralName.uniformResourceIdentifier, NodeCertificate.uriOf(cluster))))
+                        uris.stream().map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri)))
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder draft = draft(

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.util.IPAddress;
 
@@ -70,8 +71,17 @@ public record Secrets(Path dir) {
 
     /** Replaces any certificate that the node had. */
     public Path issue(String cluster, String node, Collection<String> hosts, Duration life) {
+        return issue(List.of(NodeCertificate.uriOf(cluster)), node, hosts, life);
+    }
+
+    /** The same, but its holder cannot speak as a voter. */
+    public Path issueToAReplica(String cluster, String node, Collection<String> hosts, Duration life) {
+        return issue(List.of(NodeCertificate.uriOf(cluster), NodeCertificate.REPLICA_URI), node, hosts, life);
+    }
+
+    private Path issue(List<String> uris, String node, Collection<String> hosts, Duration life) {
         return attempt(() -> {
-            Authority.open(dir).issue(folderOf(node), cluster, node, hosts, life);
+            Authority.open(dir).issue(folderOf(node), uris, node, hosts, life);
             return folderOf(node);
         });
     }

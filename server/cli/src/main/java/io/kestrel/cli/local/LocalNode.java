@@ -227,7 +227,8 @@ public final class LocalNode {
         Set<String> hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
         for (String address : List.of(spec.grpc(), spec.http()))
             hosts.add(address.substring(0, address.lastIndexOf(':')));
-        secrets.issue(cluster.name(), id(), hosts, Secrets.USUAL_LIFE);
+        if (spec.isReplica()) secrets.issueToAReplica(cluster.name(), id(), hosts, Secrets.USUAL_LIFE);
+        else secrets.issue(cluster.name(), id(), hosts, Secrets.USUAL_LIFE);
     }
 
     synchronized void spawn() {

@@ -4,6 +4,8 @@ import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.ServerTls;
+import io.kestrel.model.Member;
+import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -31,12 +33,15 @@ final class CertificateWatch {
 
     private List<String> logged = List.of();
     private long loggedNanos;
+    private final boolean beganAsAReplicas;
+    private volatile boolean votes;
 
     private CertificateWatch(Path dir, String cluster) {
         this.dir = dir;
         this.cluster = cluster;
         inUse = contents();
         NodeCertificate certificate = PemFiles.nodeCertificate(dir, cluster);
+        beganAsAReplicas = certificate.isOfAReplica();
         forPeers = new MutualTls(certificate, cluster);
         forClients = ServerTls.of(certificate);
     }
@@ -54,12 +59,28 @@ final class CertificateWatch {
         return watch;
     }
 
+    void useFor(Member self) {
+        votes = self.voter();
+        requireFit(beganAsAReplicas);
+        if (!votes && !beganAsAReplicas)
+            LOG.warn(
+                    "Whoever has this read replica's key can speak as a voter. Unless it is to be promoted, give it a certificate from 'kestrel certs --replica'.");
+    }
+
+    private void requireFit(boolean isOfAReplica) {
+        if (votes && isOfAReplica)
+            throw new StartupException(
+                    "The certificate in " + dir
+                            + " is a read replica's, and this node is a voter. Make it one with 'kestrel certs', without --replica.");
+    }
+
     /** Files that cannot be used are tried again each time: they may be half copied, or not yet valid. */
     private void renewIfChanged() {
         List<String> found = contents();
         if (found.equals(inUse)) return;
         try {
             NodeCertificate certificate = PemFiles.nodeCertificate(dir, cluster);
+            requireFit(certificate.isOfAReplica());
             forClients.renew(certificate);
             forPeers.renew(certificate);
             inUse = found;

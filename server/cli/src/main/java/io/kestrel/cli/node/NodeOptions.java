@@ -228,7 +228,7 @@ final class NodeOptions {
                 zoneName("--zone", zone));
         return NodeConfig.of(
                         PeerOptions.of(cluster, member, peer.toString())
-                                .withSockets(security.peerSockets(cluster))
+                                .withSockets(security.peerSockets(cluster, member))
                                 .withLeaderZone(zoneName("--leader-zone", leaderZone))
                                 .withVersions(
                                         Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),

@@ -5,6 +5,7 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.gateway.access.TokenWatch;
+import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,8 +78,11 @@ final class SecurityOptions {
         }
     }
 
-    Sockets peerSockets(String cluster) {
-        return tls == null ? Sockets.PLAIN : certificate(tls, cluster).forPeers;
+    Sockets peerSockets(String cluster, Member self) {
+        if (tls == null) return Sockets.PLAIN;
+        CertificateWatch own = certificate(tls, cluster);
+        own.useFor(self);
+        return own.forPeers;
     }
 
     GatewayOptions lock(GatewayOptions doors, String cluster) {

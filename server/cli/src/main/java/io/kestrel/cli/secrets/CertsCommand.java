@@ -10,6 +10,7 @@ import io.kestrel.model.Member;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -28,7 +29,8 @@ import picocli.CommandLine.Parameters;
         footer = """
 
         Example:
-          kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example""")
+          kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example
+          kestrel certs --cluster tickets --replica r17=10.0.1.17 r18=10.0.1.18""")
 @SuppressWarnings("NullAway.Init")
 public final class CertsCommand implements Runnable {
     private static final Path USUAL_FOLDER = Path.of("secrets");
@@ -46,10 +48,20 @@ public final class CertsCommand implements Runnable {
     int days = (int) Secrets.USUAL_LIFE.toDays();
 
     @Parameters(
+            arity = "0..*",
+            paramLabel = "ID=HOST[,HOST]",
+            description =
+                    "Each node that votes or may be promoted, and every name or address by which clients reach it.")
+    Map<String, String> voters = new LinkedHashMap<>();
+
+    @Option(
+            names = "--replica",
             arity = "1..*",
             paramLabel = "ID=HOST[,HOST]",
-            description = "Each node, and every name or address by which clients reach it.")
-    Map<String, String> nodes;
+            description = "The nodes after this are read replicas, whose certificates cannot vote.")
+    Map<String, String> replicas = new LinkedHashMap<>();
+
+    private final Map<String, String> nodes = new LinkedHashMap<>();
 
     @Mixin
     Output output = new Output();
@@ -57,6 +69,11 @@ public final class CertsCommand implements Runnable {
     @Override
     public void run() {
         require(cluster, Member::isName, "a cluster's name");
+        nodes.putAll(voters);
+        nodes.putAll(replicas);
+        if (nodes.isEmpty()) throw CommandFailure.invalid("Name at least one node, as ID=HOST.");
+        if (nodes.size() < voters.size() + replicas.size())
+            throw CommandFailure.invalid("Name each node either before --replica or after it.");
         if (days < 1) throw CommandFailure.invalid("--days must be 1 or more.");
         nodes.forEach((id, hosts) -> {
             require(id, Member::isName, "a node's id");
@@ -73,7 +90,9 @@ public final class CertsCommand implements Runnable {
             output.note(
                     "Made a new authority in " + out.toAbsolutePath()
                             + ". No existing cluster accepts its certificates: for one of those, give --out that cluster's folder.");
-        nodes.forEach((id, hosts) -> secrets.issue(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
+        replicas.forEach(
+                (id, hosts) -> secrets.issueToAReplica(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
+        voters.forEach((id, hosts) -> secrets.issue(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
         output.result(
                 () -> describe(secrets),
                 () -> JsonNodeFactory.instance

@@ -1,7 +1,6 @@
 package io.kestrel.cli.secrets;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.credentials.Secrets;
@@ -10,6 +9,8 @@ import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.model.Member;
+import io.kestrel.node.ReplicaCalls;
+import io.kestrel.node.api.PeerServices;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +18,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaCertificateTest {
     private static final int OF_CONSENSUS = 1;
@@ -37,32 +39,45 @@ class ReplicaCertificateTest {
         ports.forEach(FreePorts::release);
     }
 
-    @Test
-    void itsHolderCannotSpeakAsAVoter() {
-        try (PeerNetwork voter = open("n1", "n1");
-                PeerNetwork other = open("n2", "n2");
-                PeerNetwork replica = open("n3", "r17")) {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itsHolderCannotSpeakAsAVoter(boolean claimsToVote) {
+        try (PeerNetwork voter = openAVoter("n1");
+                PeerNetwork other = openAVoter("n2");
+                PeerNetwork replica = open("n3", claimsToVote, ofAReplica())) {
             voter.serveWithinHistory(OF_CONSENSUS, CompletableFuture::completedFuture);
-            assertThat(isHeard(other, voter)).isTrue();
+            replica.serveWithinHistory(OF_CONSENSUS, CompletableFuture::completedFuture);
+            voter.serve(PeerServices.FEED, CompletableFuture::completedFuture);
 
-            assumeFalse(
-                    isHeard(replica, voter), "expected failure: a read replica's certificate is as good as a voter's");
+            assertThat(isHeard(other, voter, OF_CONSENSUS)).isTrue();
+            assertThat(isHeard(replica, voter, OF_CONSENSUS)).isFalse();
+            assertThat(isHeard(voter, replica, OF_CONSENSUS)).as("its answer").isFalse();
+            assertThat(isHeard(replica, voter, PeerServices.FEED)).isEqualTo(!claimsToVote);
+            assertThat(voter.votersCallingWith(history)).containsOnlyKeys("n2");
         }
     }
 
-    private static boolean isHeard(PeerNetwork from, PeerNetwork to) {
-        return from.call(to.self().peerAddress(), PeerNetwork.Lane.CONTROL, OF_CONSENSUS, new byte[1], PATIENCE)
+    private static boolean isHeard(PeerNetwork from, PeerNetwork to, int service) {
+        return from.call(to.self().peerAddress(), PeerNetwork.Lane.CONTROL, service, new byte[1], PATIENCE)
                 .handle((_, failure) -> failure == null)
                 .join();
     }
 
-    private PeerNetwork open(String id, String certifiedAs) {
+    private Path ofAReplica() {
+        return secrets.issueToAReplica("tickets", "r17", List.of("127.0.0.1"), Secrets.USUAL_LIFE);
+    }
+
+    private PeerNetwork openAVoter(String id) {
+        return open(id, true, secrets.issue("tickets", id, List.of("127.0.0.1"), Secrets.USUAL_LIFE));
+    }
+
+    private PeerNetwork open(String id, boolean votes, Path folder) {
         ports.add(FreePorts.claim());
         String address = "127.0.0.1:" + ports.getLast();
-        Path folder = secrets.issue("tickets", certifiedAs, List.of("127.0.0.1"), Secrets.USUAL_LIFE);
         PeerNetwork network =
-                PeerNetwork.open(PeerOptions.of("tickets", new Member(id, address, "grpc", "http", true), address)
+                PeerNetwork.open(PeerOptions.of("tickets", new Member(id, address, "grpc", "http", votes), address)
                         .withSilenceLimit(PATIENCE)
+                        .withReplicaRights(ReplicaCalls::include)
                         .withSockets(new MutualTls(PemFiles.nodeCertificate(folder, "tickets"), "tickets")));
         network.setHistory(history);
         return network;

@@ -7,6 +7,7 @@ import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
@@ -80,6 +81,16 @@ public record Descent(PeerNetwork network, Duration limit) {
         network.serve(
                 ConsensusServices.KEPT_BATCHES,
                 request -> CompletableFuture.supplyAsync(() -> KeptBatches.answer(request, lineage.get(), log), pool));
+    }
+
+    /** Whether a request to {@link ConsensusServices#HISTORY} claims nothing that a voter would act on. */
+    public static boolean onlyAsks(byte[] request) {
+        try {
+            HistoryStatus caller = HistoryStatus.parse(request);
+            return caller.lineage() == null && !caller.hasCommitted();
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 
     private Optional<HistoryStatus> statusAt(String address, UUID own) {

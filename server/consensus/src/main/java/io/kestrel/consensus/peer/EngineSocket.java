@@ -25,6 +25,7 @@ final class EngineSocket extends PeerSocket.Layer {
 
     private final AtomicBoolean released = new AtomicBoolean();
     private volatile boolean established;
+    private volatile boolean isOfAReplica;
 
     EngineSocket(SSLEngine engine, PeerSocket connected) {
         super(connected);
@@ -34,6 +35,15 @@ final class EngineSocket extends PeerSocket.Layer {
         decrypted = ByteBuffer.allocate(recordBytes).flip();
         // The engine may put a message of its own before a record.
         encrypted = ByteBuffer.allocate(2 * recordBytes).flip();
+    }
+
+    void limitToAReplica() {
+        isOfAReplica = true;
+    }
+
+    @Override
+    public boolean isOfAReplica() {
+        return isOfAReplica;
     }
 
     void handshake() throws IOException {

@@ -20,12 +20,14 @@ final class InboundConnection {
     private final long acceptedNanos = System.nanoTime();
     private final Map<Integer, Service> services;
     private final LongAdder sentBytes;
+    private final PeerOptions.ReplicaRights replicaRights;
     private volatile @Nullable Hello peer;
 
     InboundConnection(SocketChannel socket, PeerOptions options, Map<Integer, Service> services, LongAdder sentBytes) {
         this.sentBytes = sentBytes;
         link = new Link(socket, options);
         this.services = services;
+        replicaRights = options.replicaRights();
     }
 
     boolean isNewerThan(InboundConnection other) {
@@ -65,6 +67,10 @@ final class InboundConnection {
         Service service = services.get(request.service());
         if (service == null || (service.needsHistory && !peerHasHistory)) {
             send(Frame.explaining(Frame.Type.REFUSED, call, "service " + request.service() + " is not running"));
+            return;
+        }
+        if (link.isOfAReplica() && !replicaRights.include(request.service(), request.payload())) {
+            send(Frame.explaining(Frame.Type.REFUSED, call, "service " + request.service() + " is for voters"));
             return;
         }
         try {

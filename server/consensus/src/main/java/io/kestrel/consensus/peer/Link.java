@@ -5,6 +5,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
@@ -48,7 +49,15 @@ final class Link {
         OutputStream out = new SendBuffer(wire);
         own.toFrame().writeTo(out);
         out.flush();
-        return Hello.readFrom(wire.input());
+        Hello peer = Hello.readFrom(wire.input());
+        if (peer.member().voter() && isOfAReplica())
+            throw new ProtocolException("it claims to be a voter, with a read replica's certificate");
+        return peer;
+    }
+
+    /** Whether the peer's certificate is for a read replica only. */
+    boolean isOfAReplica() {
+        return wire.isOfAReplica();
     }
 
     /**

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Peer connections on which each side proves that it belongs to this cluster before the other reads a byte of Kestrel's
- * protocol. Host names are not compared: members trust each other equally, wherever they are.
+ * protocol. Host names are not compared: voters trust each other equally, wherever they are.
  *
  * <p>It uses BoringSSL where that loads. The JDK's ciphers are slow until the optimising compiler has reached them, which on
  * busy cores takes a minute, and a cluster that has restarted commits next to nothing meanwhile.
@@ -86,7 +86,9 @@ public final class MutualTls implements Sockets {
         var tls = new EngineSocket(engine, connected);
         try {
             tls.handshake();
-            requireMember((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+            var peer = (X509Certificate) engine.getSession().getPeerCertificates()[0];
+            requireMember(peer);
+            if (NodeCertificate.isOfAReplica(peer)) tls.limitToAReplica();
             return tls;
         } catch (IOException | RuntimeException e) {
             // A connection that merely broke says nothing about anyone's certificate.

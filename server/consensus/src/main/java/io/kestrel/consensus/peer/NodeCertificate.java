@@ -34,6 +34,9 @@ public final class NodeCertificate {
     public static final String KEY_FILE = "node.key";
     public static final String PROTOCOL = "TLSv1.3";
 
+    /** The alternative name that keeps a member's certificate from being a voter's. */
+    public static final String REPLICA_URI = "urn:kestrel:role:replica";
+
     private static final int URI_NAME = 6;
 
     /** P-256 and P-384. BoringSSL, in nodes, browsers and gRPC's libraries, accepts no other curve's signature. */
@@ -100,12 +103,28 @@ public final class NodeCertificate {
         return context;
     }
 
+    public boolean isOfAReplica() {
+        return isOfAReplica(chain.getFirst());
+    }
+
+    static boolean isOfAReplica(X509Certificate certificate) {
+        try {
+            return hasUri(certificate, REPLICA_URI);
+        } catch (CertificateParsingException _) {
+            return true;
+        }
+    }
+
     static boolean isOf(String cluster, X509Certificate certificate) throws CertificateParsingException {
+        return hasUri(certificate, uriOf(cluster));
+    }
+
+    private static boolean hasUri(X509Certificate certificate, String uri) throws CertificateParsingException {
         Collection<List<?>> names = certificate.getSubjectAlternativeNames();
         return names != null
                 && names.stream()
                         .anyMatch(name ->
-                                name.get(0).equals(URI_NAME) && name.get(1).equals(uriOf(cluster)));
+                                name.get(0).equals(URI_NAME) && name.get(1).equals(uri));
     }
 
     /** Trusts these, and no others. */

@@ -29,12 +29,13 @@ final class OutboundConnection {
 
     private static final long NAME_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn) {}
+    private record Call(CompletableFuture<byte[]> answer, long deadlineNanos, boolean takesTurn, boolean needsAVoter) {}
 
     final CompletableFuture<String> ended = new CompletableFuture<>();
     final Link link;
     private final String address;
     private final SocketChannel socket;
+    private final PeerOptions.ReplicaRights replicaRights;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();
     private volatile long usedNanos = System.nanoTime();
@@ -45,6 +46,7 @@ final class OutboundConnection {
 
     OutboundConnection(String address, PeerOptions options) throws IOException {
         this.address = address;
+        replicaRights = options.replicaRights();
         socket = SocketChannel.open();
         link = new Link(socket, options);
     }
@@ -126,7 +128,11 @@ final class OutboundConnection {
         long id = lastCall.incrementAndGet();
         long now = System.nanoTime();
         usedNanos = now;
-        Call call = new Call(new CompletableFuture<>(), now + timeout.toNanos(), takesTurn);
+        Call call = new Call(
+                new CompletableFuture<>(),
+                now + timeout.toNanos(),
+                takesTurn,
+                !replicaRights.include(service, request));
         calls.put(id, call);
         if (!link.outbox.offer(new Frame(Frame.Type.REQUEST, service, id, request, tail))) {
             fail(id, Objects.requireNonNullElse(failure, "the connection is closing or has too much waiting"), false);
@@ -142,6 +148,8 @@ final class OutboundConnection {
     private void receive(Frame frame) throws IOException {
         switch (frame.type()) {
             case REPLY -> {
+                if (link.isOfAReplica() && calls.get(frame.call()) instanceof Call asked && asked.needsAVoter)
+                    throw new ProtocolException("it answers for a voter, with a read replica's certificate");
                 Call call = calls.remove(frame.call());
                 if (call != null) call.answer.complete(frame.payload());
             }

@@ -442,6 +442,7 @@ public final class PeerNetwork implements AutoCloseable {
         }
         Hello peer = connection.peer();
         if (peer == null || (peer.lane() != Lane.CONTROL && peer.lane() != Lane.LIFELINE)) return;
+        if (connection.link.isOfAReplica()) return;
         // The peer has given this one up, and lives.
         InboundConnection successor = connectionsOf(peer, Lane.CONTROL)
                 .filter(other -> other.isNewerThan(connection))
@@ -468,6 +469,7 @@ public final class PeerNetwork implements AutoCloseable {
     private Stream<InboundConnection> connectionsOf(Hello wanted, Lane lane) {
         return incoming.stream()
                 .filter(connection -> connection.peer() instanceof Hello peer
+                        && !connection.link.isOfAReplica()
                         && peer.lane() == lane
                         && peer.member().id().equals(wanted.member().id())
                         && Objects.equals(peer.history(), wanted.history()));

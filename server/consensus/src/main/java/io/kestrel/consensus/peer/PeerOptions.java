@@ -19,30 +19,64 @@ public record PeerOptions(
         Duration silenceLimit,
         Sockets sockets,
         Versions versions,
-        String leaderZone) {
+        String leaderZone,
+        ReplicaRights replicaRights) {
+
+    /** The calls that a peer with a read replica's certificate may make or answer. */
+    public interface ReplicaRights {
+        ReplicaRights NONE = (_, _) -> false;
+
+        boolean include(int service, byte[] request);
+    }
+
     public static PeerOptions of(String cluster, Member self, String listenAddress) {
         return new PeerOptions(
-                cluster, self, listenAddress, 128 << 20, Duration.ofSeconds(2), Sockets.PLAIN, Versions.CURRENT, "");
+                cluster,
+                self,
+                listenAddress,
+                128 << 20,
+                Duration.ofSeconds(2),
+                Sockets.PLAIN,
+                Versions.CURRENT,
+                "",
+                ReplicaRights.NONE);
     }
 
     public PeerOptions withMaxQueuedBytes(int bytes) {
-        return new PeerOptions(cluster, self, listenAddress, bytes, silenceLimit, sockets, versions, leaderZone);
+        return new PeerOptions(
+                cluster, self, listenAddress, bytes, silenceLimit, sockets, versions, leaderZone, replicaRights);
     }
 
     public PeerOptions withSilenceLimit(Duration limit) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, limit, sockets, versions, leaderZone);
+        return new PeerOptions(
+                cluster, self, listenAddress, maxQueuedBytes, limit, sockets, versions, leaderZone, replicaRights);
     }
 
     public PeerOptions withSockets(Sockets source) {
         return new PeerOptions(
-                cluster, self, listenAddress, maxQueuedBytes, silenceLimit, source, versions, leaderZone);
+                cluster,
+                self,
+                listenAddress,
+                maxQueuedBytes,
+                silenceLimit,
+                source,
+                versions,
+                leaderZone,
+                replicaRights);
     }
 
     public PeerOptions withVersions(Versions own) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, own, leaderZone);
+        return new PeerOptions(
+                cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, own, leaderZone, replicaRights);
+    }
+
+    public PeerOptions withReplicaRights(ReplicaRights rights) {
+        return new PeerOptions(
+                cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, versions, leaderZone, rights);
     }
 
     public PeerOptions withLeaderZone(String zone) {
-        return new PeerOptions(cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, versions, zone);
+        return new PeerOptions(
+                cluster, self, listenAddress, maxQueuedBytes, silenceLimit, sockets, versions, zone, replicaRights);
     }
 }

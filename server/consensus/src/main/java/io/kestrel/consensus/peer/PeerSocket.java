@@ -18,6 +18,11 @@ public interface PeerSocket {
 
     InetSocketAddress peerAddress();
 
+    /** Whether the peer's certificate is for a read replica only. */
+    default boolean isOfAReplica() {
+        return false;
+    }
+
     /** From any thread. It sends nothing, and fails those who wait. */
     void close();
 
@@ -67,6 +72,11 @@ public interface PeerSocket {
         @Override
         public InetSocketAddress peerAddress() {
             return below.peerAddress();
+        }
+
+        @Override
+        public boolean isOfAReplica() {
+            return below.isOfAReplica();
         }
 
         @Override

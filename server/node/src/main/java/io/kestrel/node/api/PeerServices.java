@@ -2,7 +2,7 @@ package io.kestrel.node.api;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 
-/** The numbers of the calls that nodes make to each other. They are part of the peer protocol, so none is ever reused. */
+/** The numbers of the calls that nodes make to each other. They are part of the peer protocol, so none is ever reused. One that read replicas need belongs in {@code ReplicaCalls} too. */
 public final class PeerServices {
     // The first number, and the 33rd after it, are retired.
     public static final int FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 1;

@@ -11,6 +11,7 @@ import io.kestrel.node.admission.FieldCounter;
 import io.kestrel.node.admission.RequestSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
+import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.work.Unavailable;
@@ -32,12 +33,12 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Fro
 
     /** @param onward takes each request as if a client had brought it here */
     void serve(int service, Consumer<PendingAppend> onward) {
-        network.serve(service, bytes -> take(Bundle.decode(bytes), onward));
+        network.serve(service, bytes -> take(Bundle.decode(bytes), service == PeerServices.RELAYED_BUNDLE, onward));
     }
 
-    private CompletableFuture<byte[]> take(Bundle bundle, Consumer<PendingAppend> onward) {
+    private CompletableFuture<byte[]> take(Bundle bundle, boolean isRelayed, Consumer<PendingAppend> onward) {
         Receipts.Receipt receipt = receipts.open(bundle.requests().size());
-        boolean isFromVoter = fronts.isVoter(bundle.front());
+        boolean isFromVoter = !isRelayed && fronts.isVoter(bundle.front());
         long nowNanos = System.nanoTime();
 
         for (int i = 0; i < bundle.requests().size(); i++) {

@@ -1,0 +1,56 @@
+package io.kestrel.cli.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.credentials.PemFiles;
+import io.kestrel.cli.local.LocalNode;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A certificate that cannot vote is enough for a read replica, and for no voter. */
+class SecureReplicaTest extends SecureProcessTest {
+    @Test
+    void itPassesOnCallsAndFollowsAVouch() {
+        start(options(3).replicas(1).secure(true));
+        LocalNode replica = cluster.node("r4");
+        assertThat(PemFiles.nodeCertificate(secrets().folderOf("r4"), cluster.name())
+                        .isOfAReplica())
+                .isTrue();
+        committed(at(replica).settle(sale("A1", "ada")));
+        logOfEveryNode();
+        UUID before = replica.awaitReady().history();
+
+        cluster.voters().forEach(LocalNode::kill);
+        cluster.voters().forEach(LocalNode::loseSeal);
+        List<LocalNode> returning = cluster.voters().subList(0, 2);
+        returning.forEach(LocalNode::start);
+        for (LocalNode voter : returning)
+            voter.await(
+                    "it to ask for a vouch",
+                    status -> String.valueOf(status.waitingFor()).contains("vouch"));
+        kestrel("member", "vouch", "--all", "--timeout", "120").succeeded();
+
+        replica.await("the new history", status -> status.ready() && !Objects.equals(before, status.history()));
+        committed(at(replica).settle(sale("A2", "bo")));
+        assertThat(logOfEveryNode()).hasSize(2);
+    }
+
+    @Test
+    void aVoterDoesNotStartWithIt() {
+        startSecure(1);
+        first().stop();
+        CommandRun.of(
+                        "certs",
+                        "--cluster",
+                        cluster.name(),
+                        "--out",
+                        secrets().dir().toString(),
+                        "--replica",
+                        "n1=127.0.0.1")
+                .succeeded();
+
+        assertThat(PromotionFixture.refusalOf(first())).contains("is a read replica's");
+    }
+}
