@@ -26,3 +26,5 @@ Not taken: an opening and a closing line. A middle piece has neither, and progra
 **Cost.** 18 bytes a line. A run on a piece that is not the last exits with 1, unless it has `--expect`. An empty first source is refused.
 
 **Left.** The lines of `d09e3105` have no marks, and look like another store's, so one that lacks its last line of rules passes.
+
+A `salvage` that fails prints `exportFailed` too. One that leaves something out ends on `"moreEvents":true`, so it is imported only with `--expect`. `SalvageTest` has both.

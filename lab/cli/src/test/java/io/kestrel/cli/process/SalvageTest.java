@@ -119,6 +119,8 @@ class SalvageTest extends RealProcessTest {
         CommandRun damaged = CommandRun.of("salvage", folder).endedWith(ExitCode.FAILED);
         assertThat(damaged.out()).contains("seat:A2", "seat:A4", "seat:A5").doesNotContain("\"position\":3");
         assertThat(damaged.err()).contains("positions 3 to 3 are missing");
+        assertThat(damaged.out()).doesNotContain("\"moreEvents\":false");
+        assertThat(CommandRun.of("salvage", folder + "-mistyped").out()).contains("exportFailed");
     }
 
     @Test

@@ -36,12 +36,11 @@ record Export(
     /** Not zero, which a node would take for the start of the log. */
     private static final ChainHash UNKNOWN_HASH = new ChainHash(-1, -1);
 
-    /** A pipe hides the exit code, and a count of events does not show that records are missing. So a failure is a line too. */
     void print() {
         try {
             printAll();
         } catch (RuntimeException failure) {
-            output.jsonLines("{\"exportFailed\":true}\n");
+            HistoryLines.printFailure(output);
             throw failure;
         }
     }

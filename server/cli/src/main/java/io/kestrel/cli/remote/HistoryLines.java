@@ -1,6 +1,5 @@
 package io.kestrel.cli.remote;
 
-import io.kestrel.node.importing.SourceLine.Next;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.CommandFailure;
@@ -12,6 +11,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.FollowUp;
+import io.kestrel.node.importing.SourceLine.Next;
 import io.kestrel.node.importing.SourceRecord;
 import io.kestrel.protocol.FromWire;
 import java.util.HashMap;
@@ -86,8 +86,13 @@ final class HistoryLines {
 
     /** Prints what it has, but not as if that were all. */
     void breakOff() {
-        endLine(Next.RECORD);
+        endLine(Next.EVENT);
         write();
+    }
+
+    /** A pipe hides the exit code, so a failure is a line too. */
+    static void printFailure(Output output) {
+        output.jsonLines("{\"exportFailed\":true}\n");
     }
 
     long events() {
@@ -115,7 +120,9 @@ final class HistoryLines {
             last = new Line(
                     followUps.get(position) instanceof FollowUp followUp
                             ? FollowUpFormat.addedTo(json, followUp)
-                            : json, 0, boundRecordsLeft > 0);
+                            : json,
+                    0,
+                    boundRecordsLeft > 0);
             events++;
         }
     }

@@ -64,6 +64,15 @@ public final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        try {
+            return salvage();
+        } catch (RuntimeException failure) {
+            if (!clear) HistoryLines.printFailure(output);
+            throw failure;
+        }
+    }
+
+    private int salvage() {
         if (after < 0) throw new CommandFailure(ExitCode.INVALID, "--after cannot be negative.");
         if (!Files.exists(path)) throw new CommandFailure(ExitCode.INVALID, "There is no file or folder " + path + ".");
         try {
@@ -102,7 +111,8 @@ public final class SalvageCommand implements Callable<Integer> {
             lines.breakOff();
             throw failure;
         }
-        lines.finish();
+        if (problems.isEmpty()) lines.finish();
+        else lines.breakOff();
         problems.forEach(problem -> output.note("problem: " + problem));
         output.note("Printed %,d events and %,d other records. The last ones may never have been acknowledged."
                 .formatted(lines.events(), lines.records()));

@@ -1,6 +1,5 @@
 package io.kestrel.node.importing;
 
-import java.util.Objects;
 import static io.kestrel.model.InvalidRequestException.malformed;
 import static io.kestrel.model.InvalidRequestException.tooLarge;
 import static io.kestrel.model.Invariants.check;
@@ -22,6 +21,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -93,7 +93,6 @@ public final class Importer implements AutoCloseable {
     private boolean begun;
     private boolean sawARecord;
 
-
     /** Whether the builder has a record of the source, after which it takes no event. */
     private boolean endsInARecord;
 
@@ -162,7 +161,7 @@ public final class Importer implements AutoCloseable {
                 switch (events.get(i)) {
                     case SourceEvent event -> addEvent(event, usedInIndex);
                     case SourceRecord record -> addRecord(record, usedInIndex);
-                    case SourceLine.NothingNew(long after, _) -> placeRecord(OptionalLong.of(after));
+                    case SourceLine.NothingNew stub -> placeRecord(OptionalLong.of(stub.after()));
                     case SourceLine.Rules all -> setRules(all);
                     case SourceLine.FollowUpEnd end -> endFollowUp(end);
                 }
@@ -202,7 +201,9 @@ public final class Importer implements AutoCloseable {
                 "the log ends at %d, not at %d",
                 folder.head().position(),
                 taken);
-        boolean lacksARecordThere = sourceEnd.whyARecordIsDue() != null && position == taken && records().areAllPassed();
+        boolean lacksARecordThere = sourceEnd.whyARecordIsDue() != null
+                && position == taken
+                && records().areAllPassed();
         sourceEnd.save(lacksARecordThere ? folder.head() : null);
     }
 
@@ -277,7 +278,8 @@ public final class Importer implements AutoCloseable {
 
     private String describeLackingRecord() {
         return "a record is missing after position %d: %s"
-                .formatted(position, Objects.requireNonNullElse(sourceEnd.whyARecordIsDue(), "more were imported there"));
+                .formatted(
+                        position, Objects.requireNonNullElse(sourceEnd.whyARecordIsDue(), "more were imported there"));
     }
 
     /** Moves on to the event's position, and returns the time that it gets. */
