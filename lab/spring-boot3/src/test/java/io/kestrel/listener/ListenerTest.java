@@ -41,7 +41,7 @@ class ListenerTest {
         @KestrelListener("tickets")
         void issue(ConsumerMessage message) {
             List<Event> tickets = message.events().stream()
-                    .map(sale -> Event.of("TicketIssued", "order:" + sale.tagValue("order:")))
+                    .map(sale -> Event.of("TicketIssued", "seat:" + sale.tagValue("seat:")))
                     .toList();
             AppendResult answer = kestrel.append(Append.of(tickets).acknowledging(message.receipt()));
             if (!(answer instanceof AppendResult.Committed)) throw new IllegalStateException(answer.toString());
@@ -58,12 +58,12 @@ class ListenerTest {
 
         consumers.put(
                 ConsumerDefinition.of("tickets", Query.ofTypes("SeatSold")).maxAttempts(1));
-        node.client().append(Append.of(Event.of("SeatSold", "order:0"), Event.of("SeatSold", "order:1")));
+        node.client().append(Append.of(Event.of("SeatSold", "seat:0"), Event.of("SeatSold", "seat:1")));
         node.client().append(Append.of(Event.of("SeatSold")));
         application.run(context -> await().atMost(Duration.ofMinutes(2))
                 .until(() -> consumers.list().stream().allMatch(consumer -> consumer.lagEvents() == 0)));
 
-        assertThat(node.client().count(Query.typeAndTags("TicketIssued", "order:1")))
+        assertThat(node.client().count(Query.typeAndTags("TicketIssued", "seat:1")))
                 .isEqualTo(1);
         assertThat(consumers.parked("tickets", Position.START))
                 .singleElement()
