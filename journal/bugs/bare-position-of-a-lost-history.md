@@ -44,7 +44,10 @@ ask the same class, since their client pins the present history. `--forget-histo
 **Test.** `BarePositionTest.afterARestoreItPassesOverNoSale…`, which fails with the guard taken out.
 
 **Cost.** After a restore, a promotion or an accepted loss, sound callers that name no history are refused wherever their query has a match since, until they pin or the option is given.
-That includes clusters restored under an earlier release. Each of their conditional appends takes a fresh read. Not timed.
+Each of their conditional appends takes a fresh read. Not timed.
+
+**Only this release's forks.** At first an upgrade would have stopped such callers on any cluster that was ever restored. New histories now get a UUID of version 8, and only those are guarded
+(`LostPositionsTest`). A field in the fork would have changed three formats. Growth loses nothing, but it is a backup and a restore, and no backup knows that it was the last. Its runbook has the option.
 
 **What remains.** A false vouch, by the proof. Reads with no history, where the rule would refuse every second page. And a stored number that is given to a new Java, Python or TypeScript client
 with no `history`: that client pins the present one.

@@ -3,6 +3,8 @@ package io.kestrel.model;
 import io.kestrel.model.AppendResult.Invalid;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions that a restore or an accepted loss may have given to other events: all beyond the fork point. A caller that sends one
@@ -10,13 +12,39 @@ import java.util.Optional;
  * if nothing matches between the two. It then means the same whichever history the position is of.
  */
 public record LostPositions(Position fork) {
-    /** Empty if only plain vouches lie behind. Each is an operator's word that no position was lost. */
-    public static Optional<LostPositions> of(List<Ancestor> ancestors) {
-        return ancestors.stream()
-                .filter(ancestor -> ancestor.cause() != Ancestor.Cause.VOUCH)
-                .map(Ancestor::sharedThrough)
-                .min(Position::compareTo)
-                .map(LostPositions::new);
+    /** RFC 9562 leaves the meaning of this version to whoever makes the UUID. */
+    private static final int GUARDED_VERSION = 8;
+
+    private static final int VERSION_SHIFT = 12;
+
+    /** Its version tells the history from one that an earlier release began. The id reaches every node and backup, so no file changes. */
+    public static UUID newHistory() {
+        UUID random = UUID.randomUUID();
+        long high = random.getMostSignificantBits() & ~(0xFL << VERSION_SHIFT);
+        return new UUID(high | ((long) GUARDED_VERSION << VERSION_SHIFT), random.getLeastSignificantBits());
+    }
+
+    /**
+     * Empty unless a restore or an accepted loss began a {@link #newHistory}. A plain vouch is an operator's word that no position was lost. After a
+     * fork of an earlier release, callers have long gone on with positions of the new history.
+     *
+     * @param ancestors of that history, the parent first
+     */
+    public static Optional<LostPositions> of(@Nullable UUID history, List<Ancestor> ancestors) {
+        LostPositions earliest = null;
+        UUID child = history;
+        for (Ancestor ancestor : ancestors) {
+            if (ancestor.cause() != Ancestor.Cause.VOUCH && child != null && child.version() == GUARDED_VERSION)
+                earliest = new LostPositions(ancestor.sharedThrough());
+            child = ancestor.history();
+        }
+        return Optional.ofNullable(earliest);
+    }
+
+    /** For the operator who ends that history. */
+    public static String noteAbout(UUID ended) {
+        return "Programs that send an 'after' with no history, such as UmaDB's clients, are refused wherever it could pass over an event. Once they have dropped their positions, or if nothing was lost, start the nodes with --forget-history "
+                + ended + ".";
     }
 
     /** A fresh read of the newest match that each clause may not have seen, and would pass over. */

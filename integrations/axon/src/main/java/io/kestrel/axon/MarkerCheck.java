@@ -36,7 +36,7 @@ record MarkerCheck(KestrelClient client, Ancestry ancestry) {
         if (clause.after().isAfter(client.lastSeen())) return false;
         return marker instanceof KestrelConsistencyMarker named
                 ? named.getSeen().stream().allMatch(seen -> seen.history().equals(history))
-                : LostPositions.of(client.ancestors()).isEmpty();
+                : LostPositions.of(history, client.ancestors()).isEmpty();
     }
 
     private AsyncClient check(ConsistencyMarker marker, Clause clause) {
@@ -49,7 +49,7 @@ record MarkerCheck(KestrelClient client, Ancestry ancestry) {
                     if (!ancestry.isKept(seen.history(), seen.position(), seen.term(), history))
                         throw AppendEventsTransactionRejectedException.conflictingEventsDetected(marker);
                 }
-            } else if (LostPositions.of(client.ancestors()).orElse(null) instanceof LostPositions lost) {
+            } else if (LostPositions.of(history, client.ancestors()).orElse(null) instanceof LostPositions lost) {
                 List<Clause> clauses = List.of(clause);
                 lost.requireNone(
                         clauses,

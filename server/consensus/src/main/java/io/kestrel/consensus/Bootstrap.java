@@ -27,6 +27,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
@@ -81,7 +82,7 @@ final class Bootstrap {
     private final Runnable onHistory;
     private final Object leading = new Object();
     /** The same for every attempt of this process, so that a late message from one cannot spoil the next. */
-    private final UUID proposal = UUID.randomUUID();
+    private final UUID proposal = LostPositions.newHistory();
 
     private final RestoreMark restoreMark;
     private final RestoreRecord restoreRecord;

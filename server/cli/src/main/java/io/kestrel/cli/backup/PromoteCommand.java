@@ -11,6 +11,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.node.promotion.Promotion;
 import java.io.IOException;
@@ -193,6 +194,7 @@ public final class PromoteCommand implements Runnable {
                         .put("hash", head.hash().toString())
                         .put("newerFromArchive", newer)
                         .put("parent", parent.toString()));
+        if (!rehearsal) output.note(LostPositions.noteAbout(parent));
         if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
     }
 }

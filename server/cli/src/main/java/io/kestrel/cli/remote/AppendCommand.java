@@ -171,7 +171,7 @@ public final class AppendCommand implements Callable<Integer> {
     private static void requireNoLostPosition(KestrelClient client, List<Clause> clauses) {
         // Its answer brings the ancestors.
         client.read(Read.of().with(Consistency.ANY));
-        LostPositions.of(client.ancestors())
+        LostPositions.of(client.history().orElseThrow(), client.ancestors())
                 .ifPresent(lost -> lost.requireNone(
                         clauses, client.read(lost.passedOverBy(clauses)), "Name its history with --history"));
     }

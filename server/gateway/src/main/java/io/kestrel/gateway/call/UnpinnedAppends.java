@@ -77,7 +77,7 @@ final class UnpinnedAppends {
                 .toList();
         var now = new Known(
                 history,
-                LostPositions.of(remembered).orElse(null),
+                LostPositions.of(history, remembered).orElse(null),
                 remembered.isEmpty() ? null : remembered.getFirst().history());
         known = now;
         return now;
