@@ -47,3 +47,10 @@ and held up all the rest. One with successors is now given up in the last second
 
 **Their cost.** Before format 5, each append that fails costs its tag a round trip, so a sold-out crowd in one client is answered one at a time. Blocking appends of different threads on one tag
 wait for each other's judgement.
+
+**A deferred attempt held up its successors.** A lead said that an Invalid append stalls its tags for 250 ms. On three nodes no Invalid did. Two conflicting appends in a row did: bursts of 40 took about
+310 ms, against 40. The second was deferred for a turn, and the rest waited behind it. An attempt is now let through as soon as another names it, whichever arrives first. Without the second
+half, 3 of 8 bursts still stalled, and with it none. That replaces the rule for a client's own retry (`TurnsTest`). No test covers `TurnKeeper`'s part.
+
+Such attempts can take a loser's turn. In one run of each, before the second half, a crowd of 100 needed 13 tries at p99 against 8, and in another mix 5 against 5. A reported p99 of 2 s for
+plain appends beside a crowd was not reproduced: it was under 100 ms before and after.

@@ -12,6 +12,7 @@ import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Workers;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.sequencer.flat.Decoded;
 import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.turns.Attempt;
@@ -22,9 +23,11 @@ import io.kestrel.sequencer.turns.Sender;
 import io.kestrel.sequencer.turns.Turns;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +45,7 @@ final class TurnKeeper implements AutoCloseable {
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int MOST_AT_ONCE = 1024;
+    private static final int MOST_AWAITED = 4096;
     private static final int HOTTEST_SHOWN = 20;
 
     private final IndexedLog indexed;
@@ -54,6 +58,11 @@ final class TurnKeeper implements AutoCloseable {
 
     private final Loop loop;
     private final Map<PendingAppend, Attempt> attempts = new HashMap<>();
+    private final Map<Long, Attempt> deferredByNumber = new HashMap<>();
+
+    /** The latest predecessors that were not deferred when they were named. One may arrive after its successor. */
+    private final SequencedSet<Long> awaited = new LinkedHashSet<>();
+
     private long tickedNanos = System.nanoTime();
 
     /** The end of the latest append that won a turn. */
@@ -76,20 +85,31 @@ final class TurnKeeper implements AutoCloseable {
     void admit(PendingAppend pending, Consumer<PendingAppend> next) {
         Map<Contest, Integer> hot = queues;
         Contest contest = hot.isEmpty() ? null : hotContest(pending.group, hot.keySet());
+        CallOrder order = pending.caller.order();
+        if (!hot.isEmpty() && order != null && order.predecessorCount() > 0) post(() -> hurryPredecessors(order));
         if (contest == null) {
             next.accept(pending);
             return;
         }
-
-        Attempt attempt = new Attempt(
-                contest, Sender.of(pending.caller.client(), pending.group, 0), pending.caller.order() != null, () -> {
-                    pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
-                    if (!pending.isAnswered()) next.accept(pending);
-                });
+        Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), pending.group, 0), () -> {
+            if (order != null) deferredByNumber.remove(order.number());
+            pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
+            if (!pending.isAnswered()) next.accept(pending);
+        });
         post(() -> {
             attempts.put(pending, attempt);
+            if (order != null) deferredByNumber.put(order.number(), attempt);
             turns.onAttempt(attempt, System.nanoTime());
+            if (order != null && awaited.remove(order.number())) turns.onAwaited(attempt, System.nanoTime());
         });
+    }
+
+    private void hurryPredecessors(CallOrder successor) {
+        for (int i = 0; i < successor.predecessorCount(); i++) {
+            if (deferredByNumber.get(successor.predecessor(i)) instanceof Attempt attempt)
+                turns.onAwaited(attempt, System.nanoTime());
+            else if (awaited.add(successor.predecessor(i)) && awaited.size() > MOST_AWAITED) awaited.removeFirst();
+        }
     }
 
     void answer(PendingAppend pending, List<AppendResult> answers) {

@@ -7,7 +7,6 @@ public final class Attempt {
     final Contest contest;
     final Sender sender;
     final Runnable proceed;
-    final boolean keepsOrder;
 
     /** Set if it is the retry of a loser whose answer was released. It passes that one's place to this attempt alone. */
     RecentLosers.@Nullable Entry retries;
@@ -21,12 +20,6 @@ public final class Attempt {
 
     /** @param proceed sends it on to be judged */
     public Attempt(Contest contest, Sender sender, Runnable proceed) {
-        this(contest, sender, false, proceed);
-    }
-
-    /** @param keepsOrder whether it may have to be judged after earlier such attempts of its client */
-    public Attempt(Contest contest, Sender sender, boolean keepsOrder, Runnable proceed) {
-        this.keepsOrder = keepsOrder;
         this.contest = contest;
         this.sender = sender;
         this.proceed = proceed;

@@ -1,11 +1,11 @@
 package io.kestrel.sequencer.turns;
 
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class Line<T> {
 
     private final Consumer<Waiter<T>> release;
     private final PriorityQueue<Waiter<T>> waiters = new PriorityQueue<>(Comparator.comparing(waiter -> waiter.place));
-    private final Queue<Attempt> deferred = new ArrayDeque<>();
+    private final SequencedSet<Attempt> deferred = new LinkedHashSet<>();
     private final Map<Long, Long> lastRankOfClient = new HashMap<>();
     private long servedRank;
     private int length;
@@ -89,20 +89,13 @@ final class Line<T> {
         } else {
             waitForTheHerd(nowNanos);
         }
-        if (attempt.keepsOrder) letPredecessorsThrough(attempt, nowNanos);
         // One that comes back late is let through as well. It has waited longer than whoever has the turn now.
         // The number alone proves nothing: it may be that of a round in an earlier line of this contest.
         letThrough(attempt, earlier.round == round && holders > 0, nowNanos);
     }
 
-    /** Otherwise it would spend its turn waiting for attempts that wait for the end of that turn. */
-    private void letPredecessorsThrough(Attempt attempt, long nowNanos) {
-        for (int left = deferred.size(); left > 0; left--) {
-            Attempt earlier = deferred.remove();
-            if (earlier.keepsOrder && earlier.sender.client() == attempt.sender.client())
-                letThrough(earlier, false, nowNanos);
-            else deferred.add(earlier);
-        }
+    void stopDeferring(Attempt attempt, long nowNanos) {
+        if (deferred.remove(attempt)) letThrough(attempt, false, nowNanos);
     }
 
     void onJudged(Attempt attempt, boolean won, long nowNanos) {
@@ -130,7 +123,7 @@ final class Line<T> {
             // Nobody is ahead of it, so it has the turn without having lost first.
             holders = 1;
             leftInRound = 0;
-            letThrough(deferred.remove(), true, nowNanos);
+            letThrough(deferred.removeFirst(), true, nowNanos);
         }
     }
 
@@ -164,7 +157,7 @@ final class Line<T> {
         anyCameBack = false;
         holders = 0;
         others = 0;
-        while (!deferred.isEmpty()) letThrough(deferred.remove(), false, nowNanos);
+        while (!deferred.isEmpty()) letThrough(deferred.removeFirst(), false, nowNanos);
         forgetTheGone();
     }
 

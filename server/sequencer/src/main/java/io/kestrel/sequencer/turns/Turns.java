@@ -54,6 +54,12 @@ public final class Turns<T> {
         line.advance(now);
     }
 
+    /** Another append must be judged after this attempt, and may have nothing to do with its crowd. */
+    public void onAwaited(Attempt attempt, long now) {
+        nowNanos = now;
+        if (lines.get(attempt.contest) instanceof Line<T> line) line.stopDeferring(attempt, now);
+    }
+
     /** Only the first word about an attempt counts. */
     public void onJudged(Attempt attempt, boolean won, long now) {
         nowNanos = now;

@@ -104,10 +104,14 @@ class TurnsTest {
         line.onLoss(new Loss(PROMO, 1, loser), null, Long.MAX_VALUE, 1, 0);
         line.onLoss(new Loss(PROMO, 2, loser), null, Long.MAX_VALUE, 2, 0);
 
-        line.onAttempt(new Attempt(PROMO, new Sender(9, 3), true, () -> proceeded.add("another's")), 0);
-        line.onAttempt(new Attempt(PROMO, new Sender(8, 2), true, () -> proceeded.add("earlier")), 0);
+        line.onAttempt(new Attempt(PROMO, new Sender(9, 3), () -> proceeded.add("another's")), 0);
+        var earlier = new Attempt(PROMO, new Sender(8, 2), () -> proceeded.add("earlier"));
+        line.onAttempt(earlier, 0);
         assertThat(proceeded).isEmpty();
-        line.onAttempt(new Attempt(PROMO, new Sender(8, 1), true, () -> proceeded.add("retry")), 0);
+        line.onAwaited(earlier, 0);
+        line.onAwaited(earlier, 0);
+        assertThat(proceeded).containsExactly("earlier");
+        line.onAttempt(new Attempt(PROMO, new Sender(8, 1), () -> proceeded.add("retry")), 0);
 
         assertThat(proceeded).containsExactly("earlier", "retry");
     }
