@@ -241,18 +241,6 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public CompletableFuture<RuleList> rulesCovering(
-            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
-        return rules("", consistency, caller)
-                .thenApply(all -> new RuleList(
-                        all.head(),
-                        all.rules().stream()
-                                .filter(rule -> tags.stream().anyMatch(rule::covers))
-                                .toList(),
-                        false));
-    }
-
-    @Override
     public @Nullable IndexAccess index() {
         return index;
     }

@@ -65,12 +65,6 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
-    public CompletableFuture<RuleList> rulesCovering(
-            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
-        return current.get().rulesCovering(tags, mostCoverings, consistency, caller);
-    }
-
-    @Override
     public @Nullable IndexAccess index() {
         return current.get().index();
     }

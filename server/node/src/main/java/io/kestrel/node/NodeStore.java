@@ -76,12 +76,6 @@ record NodeStore(
     }
 
     @Override
-    public CompletableFuture<RuleList> rulesCovering(
-            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
-        return reads.rulesCovering(tags, mostCoverings, consistency, caller);
-    }
-
-    @Override
     public CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds, Caller caller) {
         return traffic.read(reads.inPool(
                 Consistency.FRESH,

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,30 @@ class ExplainTest extends RealProcessTest {
                         "rule",
                         "malformed",
                         "beyond_head");
+    }
+
+    @Test
+    void itsFiguresComeFromTheRulesThatItsVerdictDid() throws Exception {
+        start(1);
+        KestrelClient client = client();
+        var changes = CompletableFuture.runAsync(() -> {
+            for (int i = 0; i < 200; i++) client.admin().setRule(Rule.onTag("dial", "a", i % 2, "Take"));
+        });
+        // Counting for these takes long enough for a rule to change.
+        var roomy = Map.of("taken", Map.of("items", List.of(Map.of("tags", List.of("a")))), "atMost", 9);
+        var append = Map.of(
+                "events",
+                List.of(Map.of("type", "Take", "tags", List.of("a"))),
+                "limits",
+                Collections.nCopies(50, roomy));
+
+        do {
+            JsonNode explanation = post("explain", append);
+            boolean allHold =
+                    explanation.get("balances").findValues("holds").stream().allMatch(JsonNode::asBoolean);
+            assertThat(explanation.get("wouldBe").asText()).isEqualTo(allHold ? "committed" : "declined");
+        } while (!changes.isDone());
+        changes.join();
     }
 
     @Test

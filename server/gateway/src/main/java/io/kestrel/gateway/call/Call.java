@@ -35,7 +35,6 @@ import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.DryRun;
-import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.Snapshot;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -308,12 +307,6 @@ public final class Call {
     public static String justBefore(String name) {
         int last = name.length() - 1;
         return name.substring(0, last) + (char) (name.charAt(last) - 1) + '~';
-    }
-
-    /** See {@link EventStore#rulesCovering}. */
-    public RuleList rulesCovering(Set<String> tags, int mostCoverings, Consistency consistency) {
-        var found = admission.store().rulesCovering(tags, mostCoverings, consistency, caller);
-        return charged(permit.stillHoldsFor(consistency, found).join());
     }
 
     private RuleList charged(RuleList page) {

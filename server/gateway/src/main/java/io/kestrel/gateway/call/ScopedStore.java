@@ -66,8 +66,8 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
         CompletableFuture<DryRun> run = admission.store().dryRun(append, receiptHolds, caller);
         return permit.readsEverything()
                 ? run
-                : run.thenCompose(found ->
-                        shown(found.key()).thenApply(key -> new DryRun(key, found.timestamp(), found.answer())));
+                : run.thenCompose(found -> shown(found.key())
+                        .thenApply(key -> new DryRun(key, found.timestamp(), found.rules(), found.answer())));
     }
 
     private CompletableFuture<KeyLookup> shown(KeyLookup found) {

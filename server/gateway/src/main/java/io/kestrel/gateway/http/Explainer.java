@@ -20,18 +20,15 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
-import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleSet;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.DryRun;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Has the store judge an append in a dry run, and adds the figures of every check, also of those after the first that fails. Each
@@ -60,7 +57,7 @@ final class Explainer {
         var explainer = new Explainer(append, call, run.key().head());
         if (!(run.answer() instanceof AppendResult answer)) throw explainer.beyondHead();
         List<BalanceCheck> balances = new ArrayList<>(explainer.limits());
-        balances.addAll(explainer.rules());
+        balances.addAll(explainer.rules(run.rules()));
         DeadlineCheck deadline = append.extras().notAfter() instanceof Instant notAfter
                 ? new DeadlineCheck(notAfter, run.timestamp())
                 : null;
@@ -101,9 +98,9 @@ final class Explainer {
         return checks;
     }
 
-    private List<BalanceCheck> rules() {
+    private List<BalanceCheck> rules(RuleSet inForce) {
         List<BalanceCheck> checks = new ArrayList<>();
-        changesUnder(coveringRules()).forEach((each, change) -> {
+        changesUnder(inForce).forEach((each, change) -> {
             Rule rule = each.rule();
             BigInteger balance = total(rule.taken(), each).subtract(total(rule.returned(), each));
             checks.add(new BalanceCheck(rule, -1, each.tag(), balance, change, rule.atMost()));
@@ -126,16 +123,6 @@ final class Explainer {
             }
         }
         return changes;
-    }
-
-    private RuleSet coveringRules() {
-        Set<String> tags = new HashSet<>();
-        append.events().forEach(event -> tags.addAll(event.tags()));
-        RuleList found = call.rulesCovering(tags, MOST_COVERINGS, Consistency.atLeast(head));
-        if (found.truncated()) throw tooManyCoverings();
-        RuleSet covering = RuleSet.EMPTY;
-        for (Rule rule : found.rules()) covering = covering.with(rule);
-        return covering;
     }
 
     private static InvalidRequestException tooManyCoverings() {

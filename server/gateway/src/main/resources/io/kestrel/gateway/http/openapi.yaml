@@ -737,7 +737,7 @@ components:
         atMost: {type: integer, format: int64, minimum: 0, description: Only a rule that sums may leave it out.}
         sum: {type: boolean, description: Sums amounts in place of counting events.}
     Declined:
-      description: Has one of `limit`, `rule`, `notAfter` and `abandoned`.
+      description: Has one of `limit`, `rule`, `notAfter`, `abandoned` and `staleReceipt`.
       type: object
       properties:
         limit: {type: integer, description: Counted from 0.}

@@ -62,10 +62,6 @@ public interface EventStore {
     /** The rules whose names come after {@code afterName}, as many as fit in one answer. */
     CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller);
 
-    /** The rules that cover any of these tags, in no order. The list is truncated if they do so more than {@code mostCoverings} times. */
-    CompletableFuture<RuleList> rulesCovering(
-            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller);
-
     /** Those of the names whose rules are in force, and pass the test. */
     CompletableFuture<Set<String>> rulesThat(
             Predicate<Rule> test, Set<String> names, Consistency consistency, Caller caller);

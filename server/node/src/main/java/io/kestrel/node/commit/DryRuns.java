@@ -58,6 +58,7 @@ public final class DryRuns {
                         earlier instanceof AppendResult.Committed committed ? committed : null,
                         earlier instanceof AppendResult.Declined declined ? declined : null),
                 Instant.ofEpochMilli(timestampMillis),
+                rules,
                 verdict == null
                         ? null
                         : new Duplicates(applied, new LoggedFollowUps(applied))

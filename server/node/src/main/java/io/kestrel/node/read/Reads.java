@@ -30,7 +30,6 @@ import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Workers;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
@@ -172,11 +171,6 @@ public final class Reads {
 
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return inPool(consistency, caller, view -> RuleReads.list(view, afterName));
-    }
-
-    public CompletableFuture<RuleList> rulesCovering(
-            Set<String> tags, int mostCoverings, Consistency consistency, Caller caller) {
-        return inPool(consistency, caller, view -> RuleReads.covering(view, tags, mostCoverings));
     }
 
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {

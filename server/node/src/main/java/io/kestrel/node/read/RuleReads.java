@@ -9,9 +9,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -41,19 +39,6 @@ public final class RuleReads {
             return page.add(rule);
         });
         return new RuleList(Position.of(view.head()), page, !isLast);
-    }
-
-    static RuleList covering(IndexView view, Set<String> tags, int mostCoverings) {
-        Position head = Position.of(view.head());
-        Map<String, Rule> found = new HashMap<>();
-        int coverings = 0;
-        for (String tag : tags) {
-            for (Rule rule : view.end().rules().covering(tag)) {
-                if (++coverings > mostCoverings) return new RuleList(head, List.of(), true);
-                found.put(rule.name(), rule);
-            }
-        }
-        return new RuleList(head, List.copyOf(found.values()), false);
     }
 
     public static Set<String> that(Predicate<Rule> test, Set<String> names, IndexView view) {
