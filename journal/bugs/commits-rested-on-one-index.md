@@ -97,14 +97,31 @@ All were found by reading, except the last.
   through the fair queue, and counted there as new work. They no longer do, and the test resends nothing.
   `FairPoolTest.aBurstIsNotShed…` was seen to fail.
 
+## The third fix: memory that checks itself
+
+Memtables, caches and the leader's window answered unchecked. Their arrays now carry parity or checksums, which each use
+checks. That needs no second node, so it covers sole voters and replicas too.
+
+| Where | Check | After a flip |
+|---|---|---|
+| A memtable's slots, lists, postings and key ranges | A bit of parity in each word | The index is rebuilt or copied |
+| Its names | One that has the wanted hash and other bytes is hashed again | The same |
+| Cached summaries, tails and blocks; resident and cached pages of summaries | A checksum | The file is read |
+| Resident filters of summaries | A line's parity, if just one bit rules a name out | The name is looked up |
+| The window's chains | Parity, and a checksum for each name | The leader stops |
+
+`FlippedMemoryTest` and `FlippedWindowTest` flip bits in each of those arrays. All 18 cases were run without the fix, and
+17 failed. A memtable now ends at two million events, not four, and a look-up in a page of summaries sums its 4 KiB.
+
 ## What stays open
 
-- **Memtables and the caches on the heap answer reads unchecked.** A decision that reads a seat as free there, and guards
-  only what follows its read's head, can still sell it twice, unless a rule or a condition from position 0 covers the
-  seat. `FlippedBitTest.aMemtableThatHasChangedHidesNoSale` is expected to fail.
+- **Some memory still answers unchecked:** amounts in memtables and in the window, the running counts of hot tags, closed
+  keys, rows and rules, a run's list of partitions, single fields, references, and requests under way. Two flips in one
+  word pass its parity. A read that this misleads can still have a seat sold twice.
+  `FlippedMemoryTest.norForWhatHasNoChecksum` is expected to fail.
 - That a merge has left out a stretch between or after its tables is known only as it ends, a moment after RocksDB has
   installed it.
 - A program that rewrites a file with right checksums, and sets its time back, is found only by the audit.
-- The leader's serial step has no second check.
+- No other voter repeats the leader's serial step, or a read. A bug in their code passes every checksum.
 - One index decides on a sole voter, beside voters of the previous release, while no other voter has an index, and for
   an append that is too large for every other voter's heap.

@@ -1,5 +1,7 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -7,6 +9,9 @@ import java.util.Arrays;
 /**
  * The names of a {@link Slice} in the order they came, each linked to the last one before it with the same hash. A hash can only
  * rule a name out, so whoever follows a chain compares the bytes in it.
+ *
+ * <p>No other voter checks what the window says. So every word has a bit of parity, and every name a checksum, and a leader that meets a
+ * flipped bit stops before it judges by it.
  */
 final class NameChains {
     static final int NONE = -1;
@@ -15,7 +20,7 @@ final class NameChains {
 
     private final int hashMask;
 
-    /** Each holds a hash, then the newest entry that has it, plus one. Zero is free. */
+    /** Each holds a hash, then the newest entry that has it, plus one, then its parity. Zero is free. */
     private long[] slots;
 
     private byte[] text;
@@ -24,6 +29,7 @@ final class NameChains {
 
     private int[] previous;
     private int[] values;
+    private int[] checksums;
     private int size;
 
     /** @param hashMask lets a test make hashes collide */
@@ -35,6 +41,7 @@ final class NameChains {
         starts = new int[capacity + 1];
         previous = new int[capacity];
         values = new int[capacity];
+        checksums = new int[capacity];
     }
 
     /** Empties it for another slice. */
@@ -49,6 +56,7 @@ final class NameChains {
         if (size == values.length) {
             values = Arrays.copyOf(values, size + size / 2 + 1);
             previous = Arrays.copyOf(previous, values.length);
+            checksums = Arrays.copyOf(checksums, values.length);
             starts = Arrays.copyOf(starts, values.length + 1);
         }
         if (size >= slots.length / 4 * 3) rehash(2 * slots.length);
@@ -58,19 +66,47 @@ final class NameChains {
         if (end > text.length) text = Arrays.copyOf(text, end + end / 4);
         System.arraycopy(group.bytes(), group.offset(name), text, start, end - start);
         starts[size + 1] = end;
+        checksums[size] = checksumOf(size);
         return size++;
     }
 
     void link(int entry, int hash, int value) {
         int at = slotOf(hash & hashMask);
-        previous[entry] = (int) slots[at] - 1;
-        values[entry] = value;
-        slots[at] = (long) (hash & hashMask) << 32 | (entry + 1);
+        previous[entry] = withParity(entryIn(slots[at]));
+        values[entry] = withParity(value);
+        long slot = ((long) (hash & hashMask) << 32) | ((entry + 1L) << 1);
+        slots[at] = slot | (Long.bitCount(slot) & 1);
+    }
+
+    static int withParity(int number) {
+        return (number << 1) | (Integer.bitCount(number << 1) & 1);
+    }
+
+    static int withoutParity(int stored) {
+        requireIntact((Integer.bitCount(stored) & 1) == 0);
+        return stored >> 1;
+    }
+
+    private static int entryIn(long slot) {
+        return ((int) slot >> 1) - 1;
+    }
+
+    private int checksumOf(int entry) {
+        int end = starts[entry + 1];
+        int at = starts[entry];
+        requireIntact(at >= 0 && end <= text.length);
+        int sum = (at + end) << Byte.SIZE;
+        for (; at < end; at++) sum ^= text[at] & 0xFF;
+        return sum;
+    }
+
+    private static void requireIntact(boolean isIntact) {
+        check(isIntact, "a bit has flipped in the leader's window. Check this machine's memory");
     }
 
     /** The newest entry with this hash, or {@link #NONE}. */
     int newest(int hash) {
-        return (int) slots[slotOf(hash & hashMask)] - 1;
+        return entryIn(slots[slotOf(hash & hashMask)]);
     }
 
     long touch(int hash) {
@@ -78,27 +114,30 @@ final class NameChains {
     }
 
     int previous(int entry) {
-        return previous[entry];
+        return withoutParity(previous[entry]);
     }
 
     boolean is(int entry, FlatGroup group, int name) {
+        requireIntact(checksumOf(entry) == checksums[entry]);
         int offset = group.offset(name);
         return Arrays.equals(
                 text, starts[entry], starts[entry + 1], group.bytes(), offset, offset + group.length(name));
     }
 
     String name(int entry) {
+        requireIntact(checksumOf(entry) == checksums[entry]);
         return new String(text, starts[entry], starts[entry + 1] - starts[entry], StandardCharsets.UTF_8);
     }
 
     int value(int entry) {
-        return values[entry];
+        return withoutParity(values[entry]);
     }
 
     private int slotOf(int hash) {
-        int at = hash & (slots.length - 1);
-        while (slots[at] != 0 && (int) (slots[at] >> 32) != hash) at = (at + 1) & (slots.length - 1);
-        return at;
+        for (int at = hash & (slots.length - 1); ; at = (at + 1) & (slots.length - 1)) {
+            requireIntact((Long.bitCount(slots[at]) & 1) == 0);
+            if (slots[at] == 0 || (int) (slots[at] >> 32) == hash) return at;
+        }
     }
 
     private void rehash(int length) {

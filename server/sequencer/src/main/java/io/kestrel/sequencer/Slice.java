@@ -150,7 +150,7 @@ final class Slice {
 
     private void beginEvent(int typeEntry) {
         if (events == typeEntries.length) typeEntries = Arrays.copyOf(typeEntries, 2 * events);
-        typeEntries[events] = typeEntry;
+        typeEntries[events] = NameChains.withParity(typeEntry);
         everything.add(events++);
     }
 
@@ -304,6 +304,6 @@ final class Slice {
     }
 
     private String typeAt(int offset) {
-        return chains.name(typeEntries[offset]);
+        return chains.name(NameChains.withoutParity(typeEntries[offset]));
     }
 }

@@ -20,7 +20,7 @@ public final class NameTable {
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** Each holds half of a name's hash, then its number plus one; zero is free. */
+    /** Each holds half of a name's hash, then a bit of {@link Parity}, then its number plus one; zero is free. */
     private volatile long[] slots;
 
     private volatile byte[] bytes;
@@ -30,7 +30,19 @@ public final class NameTable {
     private int size;
     private int @Nullable [] sorted;
 
+    /** Must give what the callers pass as a name's hash. */
+    public interface Hasher {
+        long of(byte[] bytes, int offset, int length);
+    }
+
+    private final Hasher hasher;
+
     public NameTable(int expectedNames, int expectedBytes) {
+        this(expectedNames, expectedBytes, Hashing::of);
+    }
+
+    public NameTable(int expectedNames, int expectedBytes, Hasher hasher) {
+        this.hasher = hasher;
         slots = new long[Integer.highestOneBit(expectedNames + expectedNames / 2 + 4) * 2];
         bytes = new byte[expectedBytes + 1];
         bounds = new int[expectedNames + 2];
@@ -45,9 +57,24 @@ public final class NameTable {
         long[] table = slots;
         for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
             long slot = (long) SLOT.getAcquire(table, at);
-            int number = (int) slot - 1;
-            if (slot == 0 || ((slot ^ hash) >>> 32 == 0 && spells(number, name, offset, length))) return number;
+            int number = numberIn(slot);
+            if (slot == 0) return number;
+            if ((slot ^ hash) >>> 32 != 0) continue;
+            if (spells(number, name, offset, length)) return number;
+            requireAnotherName(number, slot);
         }
+    }
+
+    private static int numberIn(long slot) {
+        return ((int) Parity.checked(slot) & Integer.MAX_VALUE) - 1;
+    }
+
+    /** Two names seldom share half of their hash. The stored one may have changed instead. */
+    private void requireAnotherName(int number, long slot) {
+        int[] limits = bounds;
+        boolean isWithin =
+                limits[number] >= 0 && limits[number] <= limits[number + 1] && limits[number + 1] <= bytes.length;
+        if (!isWithin || (hash(number) ^ slot) >>> 32 != 0) throw Parity.flipped();
     }
 
     /** The name's number, which is new if the name is. */
@@ -64,7 +91,7 @@ public final class NameTable {
         System.arraycopy(name, offset, bytes, start, length);
         bounds[size + 1] = start + length;
         size++;
-        SLOT.setRelease(table, freeSlot(table, hash), (hash & 0xFFFFFFFF00000000L) | size);
+        SLOT.setRelease(table, freeSlot(table, hash), Parity.evened((hash & 0xFFFFFFFF00000000L) | size, 31));
         if (size > table.length / 4 * 3) slots = doubled(table);
         return size - 1;
     }
@@ -83,7 +110,7 @@ public final class NameTable {
         for (int i = 0; i < count; i++) {
             int at = home(table, hashes[i]);
             while (table[at] != 0 && (table[at] ^ hashes[i]) >>> 32 != 0) at = (at + 1) & (table.length - 1);
-            numbers[i] = Math.max(0, (int) table[at] - 1);
+            numbers[i] = Math.max(0, numberIn(table[at]));
         }
         return sum + touch(numbers, 0, count);
     }
@@ -149,7 +176,7 @@ public final class NameTable {
 
     public long hash(int number) {
         int[] limits = bounds;
-        return Hashing.of(bytes, limits[number], limits[number + 1] - limits[number]);
+        return hasher.of(bytes, limits[number], limits[number + 1] - limits[number]);
     }
 
     public long digest(int number) {
@@ -184,7 +211,7 @@ public final class NameTable {
     public void forEachWithPrefix(byte[] prefix, Consumer<byte[]> action) {
         long[] table = slots;
         for (int at = 0; at < table.length; at++) {
-            int number = (int) (long) SLOT.getAcquire(table, at) - 1;
+            int number = numberIn((long) SLOT.getAcquire(table, at));
             if (number == ABSENT) continue;
             int[] limits = bounds;
             int end = Math.min(limits[number] + prefix.length, limits[number + 1]);

@@ -111,6 +111,15 @@ public final class PostingBlock implements PostingRun {
         return position;
     }
 
+    /** For a cache, to notice a bit that has flipped. */
+    public long checksum() {
+        long sum = after + earlierSums.digest() + ContentDigest.join(size, 0);
+        for (int i = 0; i < Math.min(size, postings.length); i++) sum += postings[i];
+        for (long count : earlier) sum += count;
+        for (long amount : amounts) sum += amount;
+        return sum;
+    }
+
     public byte[] encode(Varints.Writer out) {
         out.add(0).add(after).add(earlier.length);
         for (int i = 0; i < earlier.length; i++) {

@@ -24,7 +24,7 @@ public final class DecodedBlockCache {
         }
     }
 
-    private record Cached(Name term, PostingBlock block) {}
+    private record Cached(Name term, PostingBlock block, long checksum) {}
 
     private record Generation(ConcurrentSkipListMap<Key, Cached> blocks, AtomicLong bytes) {
         Generation() {
@@ -44,7 +44,11 @@ public final class DecodedBlockCache {
         Map.Entry<Key, Cached> next = current.blocks().ceilingEntry(new Key(term.hash, position));
         if (next == null) return null;
         Cached found = next.getValue();
-        return found.term().sameAs(term) && found.block().covers(position) ? found.block() : null;
+        return found.term().sameAs(term)
+                        && found.block().covers(position)
+                        && found.block().checksum() == found.checksum()
+                ? found.block()
+                : null;
     }
 
     /**
@@ -58,7 +62,7 @@ public final class DecodedBlockCache {
             current = new Generation();
             return false;
         }
-        filling.blocks().put(new Key(term.hash, sealed.through()), new Cached(term, sealed));
+        filling.blocks().put(new Key(term.hash, sealed.through()), new Cached(term, sealed, sealed.checksum()));
         return true;
     }
 }

@@ -34,7 +34,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexFiles {
     /** A term's tail, which has all its postings through {@code completeThrough}, and perhaps later ones. */
-    public record Tail(Name term, PostingBlock block, long completeThrough) {}
+    public record Tail(Name term, PostingBlock block, long completeThrough, long checksum) {
+        private Tail(Name term, PostingBlock block, long completeThrough) {
+            this(term, block, completeThrough, block.checksum() + completeThrough);
+        }
+
+        private boolean isSound() {
+            return checksum == block.checksum() + completeThrough;
+        }
+    }
 
     private static final byte[] ABSENT = {};
 
@@ -90,8 +98,10 @@ public final class IndexFiles {
         int slot = (int) term.hash & (recentTails.length - 2);
         for (int at = slot; at <= slot + 1; at++) {
             Tail known = recentTails[at];
-            if (known != null && known.term().sameAs(term) && known.completeThrough() >= layers.memoryStart())
-                return known;
+            if (known != null
+                    && known.term().sameAs(term)
+                    && known.completeThrough() >= layers.memoryStart()
+                    && known.isSound()) return known;
         }
         var tail = new Tail(term, readTail(term.bytes), layers.flushedThrough());
         boolean isLong = tail.block().after() > 0;

@@ -227,6 +227,7 @@ public final class Flusher {
             onFailedSave(e);
         } catch (DamagedIndexException e) {
             LOG.warn("Stopped saving the index: {}", e.getMessage());
+            database.remember(e);
         } catch (RuntimeException | Error e) {
             // Without a flusher the writer would wait for ever. This way its owner hears of it and starts afresh.
             LOG.error("Stopped saving the index in {}", database.folder(), e);

@@ -50,7 +50,7 @@ final class ListCounts {
 
     private static void walk(TypeCounts into, int[] pool, int from, int to, long after, long through) {
         for (int at = from; at < to; at++) {
-            long position = after + (pool[at] >>> TypeCodes.BITS);
+            long position = after + MemtableRun.distanceOf(pool[at]);
             if (position > through) return;
             into.add(pool[at] & TypeCodes.MAX, 1, position);
         }

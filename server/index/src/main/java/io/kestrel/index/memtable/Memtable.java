@@ -9,6 +9,7 @@ import io.kestrel.index.encoding.KeyNames;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.NameGroup;
 import io.kestrel.index.encoding.NameTable;
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.encoding.PostingBlock;
 import io.kestrel.index.encoding.ReusedBytes;
 import io.kestrel.index.encoding.TypeCodes;
@@ -44,7 +45,7 @@ public final class Memtable {
     private final AmountLists amounts = new AmountLists();
     private final RunningCounts runningCounts = new RunningCounts();
     private final ListCounts listCounts = new ListCounts();
-    /** For each key, the distances from {@link #after} to its first and last events. For a closed one, the complement of its place in {@link #closedKeys}. */
+    /** For each key, the distances from {@link #after} to its first and last events. For a closed one, the complement of its place in {@link #closedKeys}. A bit of {@link Parity} follows. */
     private volatile long[] keyRanges;
 
     /** As {@link ControlValues} stores them. */
@@ -138,12 +139,16 @@ public final class Memtable {
     private void setRange(int number, long range) {
         if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, ArrayGrowth.toHold(number + 1));
         if (keyRanges[number] != 0) digest -= digestOfKey(number);
-        RANGE.setRelease(keyRanges, number, range);
+        RANGE.setRelease(keyRanges, number, Parity.evened(range << 1, 0));
+    }
+
+    private static long rangeIn(long stored) {
+        return Parity.checked(stored) >> 1;
     }
 
     /** A log may hold a key twice, and a memtable then keeps only the later. */
     private long digestOfKey(int number) {
-        long range = keyRanges[number];
+        long range = rangeIn(keyRanges[number]);
         return range < 0
                 ? ContentDigest.ofClosedKey(keys.name(number), closedKeys[(int) ~range])
                 : ContentDigest.ofKey(keys.digest(number), after + (range >>> 32), after + (int) range);
@@ -207,13 +212,13 @@ public final class Memtable {
         long previous = 0;
         for (int at = PostingLists.start(list), end = at + PostingLists.size(list); at < end; at++)
             previous = PostingBlock.writePosting(
-                    after + (all[at] >>> TypeCodes.BITS), all[at] & TypeCodes.MAX, previous, out);
+                    after + MemtableRun.distanceOf(all[at]), all[at] & TypeCodes.MAX, previous, out);
         return out;
     }
 
     /** The key's value as the files have it. Once the memtable is immutable. */
     public void keyValueInto(int keyNumber, ReusedBytes value, Varints.Writer scratch) {
-        long range = keyRanges[keyNumber];
+        long range = rangeIn(keyRanges[keyNumber]);
         if (range < 0) value.set(closedKeys[(int) ~range], 0, closedKeys[(int) ~range].length);
         else
             scratch.add(after + (range >>> 32))
@@ -264,7 +269,7 @@ public final class Memtable {
     public @Nullable KeyState keyState(int keyNumber) {
         long[] ranges = keyRanges;
         if (keyNumber == NameTable.ABSENT || keyNumber >= ranges.length) return null;
-        long range = (long) RANGE.getAcquire(ranges, keyNumber);
+        long range = rangeIn((long) RANGE.getAcquire(ranges, keyNumber));
         if (range < 0) return ControlValues.decodeClosedKey(closedKeys[(int) ~range]);
         return range == 0 ? null : new KeyRange(after + (range >>> 32), after + (int) range);
     }

@@ -1,6 +1,7 @@
 package io.kestrel.index.memtable;
 
 import io.kestrel.index.encoding.ArrayGrowth;
+import io.kestrel.index.encoding.Parity;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ final class PostingLists {
     /** A power of two. */
     private static final int MOST_SHORT = 64;
 
-    /** Each holds a list's start in the pool, or its place among the long ones, and then its size. */
+    /** Each holds a bit of {@link Parity}, a list's start in the pool, or its place among the long ones, and then its size. */
     private volatile long[] lists;
 
     private volatile int[] pool;
@@ -33,13 +34,13 @@ final class PostingLists {
     void append(int number, int posting) {
         if (number >= lists.length) lists = Arrays.copyOf(lists, ArrayGrowth.toHold(number + 1));
         long[] all = lists;
-        long list = all[number];
+        long list = plain(all[number]);
         int size = size(list);
         if (Integer.bitCount(size) <= 1)
             list = ((long) (size < MOST_SHORT ? moved(list) : movedApart(list)) << 32) | size;
         list++;
         array(list)[start(list) + size] = posting;
-        LIST.setRelease(all, number, list);
+        LIST.setRelease(all, number, Parity.evened(list, Long.SIZE - 1));
     }
 
     private int moved(long list) {
@@ -65,7 +66,11 @@ final class PostingLists {
     /** The list as it is now, for {@link #array}, {@link #start} and {@link #size}. */
     long list(int number) {
         long[] all = lists;
-        return number >= 0 && number < all.length ? (long) LIST.getAcquire(all, number) : 0;
+        return number >= 0 && number < all.length ? plain((long) LIST.getAcquire(all, number)) : 0;
+    }
+
+    private static long plain(long stored) {
+        return Parity.checked(stored) & Long.MAX_VALUE;
     }
 
     int[] array(long list) {
@@ -87,7 +92,7 @@ final class PostingLists {
         int[] postings = pool;
         long sum = 0;
         for (int i = from; i < to; i++) sum += all[numbers[i]];
-        for (int i = from; i < to; i++) sum += postings[start(all[numbers[i]])];
+        for (int i = from; i < to; i++) sum += postings[start(plain(all[numbers[i]]))];
         return sum;
     }
 

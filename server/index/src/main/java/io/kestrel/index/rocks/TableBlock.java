@@ -107,7 +107,7 @@ final class TableBlock {
     /** Whether the other's whole value lies at this offset of this one's. */
     boolean hasValueOf(TableBlock other, int offset) {
         int from = valueAt + offset;
-        return bytes.hasArray() && other.bytes.hasArray()
+        return (bytes.hasArray() && other.bytes.hasArray())
                 ? Arrays.equals(
                         bytes.array(), from, from + other.valueBytes(), other.bytes.array(), other.valueAt, other.at)
                 : bytes.slice(from, other.valueBytes()).equals(other.value());

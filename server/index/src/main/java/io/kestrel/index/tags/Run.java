@@ -113,8 +113,13 @@ final class Run {
         return target;
     }
 
+    /** For a section that has been kept in memory since it was read from that offset. */
+    boolean isSound(byte[] bytes, int at, int length, long offset) {
+        return Sections.isSound(bytes, at, length, salt + offset);
+    }
+
     private void requireSound(byte[] section, int at, int length, long offset) throws DamagedRunException {
-        if (!Sections.isSound(section, at, length, salt + offset))
+        if (!isSound(section, at, length, offset))
             throw new DamagedRunException(file, "the bytes at offset " + offset + " fail their checksum");
     }
 

@@ -30,8 +30,8 @@ final class RunPageCache {
         Arrays.setAll(sets, _ -> new PageSet());
     }
 
-    long search(Run run, long offset, Search search, TermProbe probe) {
-        return setOf(run, offset).search(run.number, offset, search, probe);
+    long search(Run run, long offset, int length, Search search, TermProbe probe) {
+        return setOf(run, offset).search(run, offset, length, search, probe);
     }
 
     /**
@@ -54,9 +54,13 @@ final class RunPageCache {
         private byte @Nullable [] pages;
         private int hand;
 
-        synchronized long search(int run, long offset, Search search, TermProbe probe) {
-            int way = wayOf(run, offset);
+        synchronized long search(Run run, long offset, int length, Search search, TermProbe probe) {
+            int way = wayOf(run.number, offset);
             if (way < 0 || pages == null) return MISS;
+            if (length > PAGE_BYTES || !run.isSound(pages, way * PAGE_BYTES, length, offset)) {
+                runs[way] = 0;
+                return MISS;
+            }
             if (credits[way] < MOST_CREDIT) credits[way]++;
             return search.in(pages, way * PAGE_BYTES, probe);
         }

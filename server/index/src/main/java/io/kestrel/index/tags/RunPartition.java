@@ -1,5 +1,6 @@
 package io.kestrel.index.tags;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Up to 256 KiB of a run's blocks, then their {@link Fences}, then their {@link PartitionFilter}. Each of the three may be held in memory. */
@@ -20,6 +21,8 @@ final class RunPartition {
     private volatile byte @Nullable [] blocks;
     private volatile byte @Nullable [] fences;
     private volatile byte @Nullable [] filter;
+
+    private volatile BitSet filterParities = new BitSet(0);
 
     RunPartition(long offset, int blockBytes, int fenceBytes, int filterBytes) {
         this.offset = offset;
@@ -53,11 +56,19 @@ final class RunPartition {
         };
     }
 
+    /** False only if its filter is in memory, and rules the name out. */
+    boolean mayHold(long hash) {
+        return !(filter instanceof byte[] held) || PartitionFilter.mayHold(held, filterParities, hash);
+    }
+
     void hold(Part part, byte @Nullable [] bytes) {
         switch (part) {
             case BLOCKS -> blocks = bytes;
             case FENCES -> fences = bytes;
-            case FILTER -> filter = bytes;
+            case FILTER -> {
+                if (bytes != null) filterParities = PartitionFilter.paritiesOf(bytes);
+                filter = bytes;
+            }
         }
     }
 }

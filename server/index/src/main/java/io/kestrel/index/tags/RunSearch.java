@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjLongConsumer;
 
-/** Looks a name up in runs: in what they hold in memory, then in the cache of pages, and then on the disk. */
+/** Looks a name up in runs: in what they hold in memory, then in the cache of pages, and then on the disk. What fails its checksum in memory is not there. */
 final class RunSearch {
     private static final ThreadLocal<byte[]> PAGE = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
     private static final RunPageCache.Search SEARCH_BLOCK = RunSearch::searchBlock;
@@ -43,8 +43,7 @@ final class RunSearch {
             Run run = runs.get(i);
             if (run.partitions().isEmpty()) continue;
             RunPartition partition = run.partitions().get(Sections.intAt(places, i * Integer.BYTES));
-            if (partition.held(Part.FILTER) instanceof byte[] filter && !PartitionFilter.mayHold(filter, hash))
-                continue;
+            if (!partition.mayHold(hash)) continue;
             if (!search(run, partition, probe, mayRead) && ++unread > 1) return false;
         }
         if (unread == 1 && probe.missing instanceof Load load && load.isBlock)
@@ -74,7 +73,8 @@ final class RunSearch {
     }
 
     private boolean search(Run run, RunPartition partition, TermProbe probe, boolean mayRead) throws IOException {
-        long block = partition.held(Part.FENCES) instanceof byte[] fences
+        long block = (partition.held(Part.FENCES) instanceof byte[] fences
+                        && run.isSound(fences, 0, fences.length, partition.offset(Part.FENCES)))
                 ? findBlock(fences, 0, probe)
                 : searchSection(
                         run,
@@ -85,7 +85,8 @@ final class RunSearch {
                         mayRead);
         if (block == MISS) return false;
         int at = (int) (block >>> Integer.SIZE);
-        long searched = partition.held(Part.BLOCKS) instanceof byte[] blocks
+        long searched = (partition.held(Part.BLOCKS) instanceof byte[] blocks
+                        && run.isSound(blocks, at, (int) block, partition.offset(Part.BLOCKS) + at))
                 ? searchBlock(blocks, at, probe)
                 : searchSection(run, partition.offset(Part.BLOCKS) + at, (int) block, SEARCH_BLOCK, probe, mayRead);
         return searched != MISS;
@@ -106,7 +107,7 @@ final class RunSearch {
     private long searchSection(
             Run run, long offset, int length, RunPageCache.Search search, TermProbe probe, boolean mayRead)
             throws IOException {
-        long found = cache.search(run, offset, search, probe);
+        long found = cache.search(run, offset, length, search, probe);
         if (found != MISS) return found;
         if (mayRead) return search.in(read(run, offset, length, false), 0, probe);
         if (length <= PAGE_BYTES && run.canPrefetch())

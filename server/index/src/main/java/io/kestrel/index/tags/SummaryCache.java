@@ -1,5 +1,6 @@
 package io.kestrel.index.tags;
 
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.NameTable;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.Varints;
@@ -16,6 +17,9 @@ final class SummaryCache {
     /** So many terms' memory is asked for at once, so that their misses in the processor's cache overlap. */
     private static final int GROUP = 32;
 
+    /** A hash, and a parity that no single flip passes. A summary that fails them is not there. */
+    private static final int CHECKSUM_BYTES = 2;
+
     private static final ThreadLocal<Varints.Writer> ENCODED = ThreadLocal.withInitial(Varints.Writer::new);
 
     private final BucketCache buckets;
@@ -31,9 +35,19 @@ final class SummaryCache {
     /** Fills the probe's summary, which then reaches at least to the last flush that the caller had heard of. */
     boolean get(TermProbe probe) {
         int length = buckets.get(probe);
-        if (length == BucketCache.ABSENT) return false;
-        probe.found.addFrom(probe.read(probe.scratch(length), 0, length));
+        if (length < CHECKSUM_BYTES) return false;
+        byte[] value = probe.scratch(length);
+        int end = length - CHECKSUM_BYTES;
+        long checksum = ContentDigest.ofBytes(value, 0, end);
+        if (value[end] != (byte) checksum || value[end + 1] != parityOf(value, end)) return false;
+        probe.found.addFrom(probe.read(value, 0, end));
         return true;
+    }
+
+    private static byte parityOf(byte[] value, int length) {
+        int parity = ~length;
+        for (int at = 0; at < length; at++) parity ^= value[at];
+        return (byte) parity;
     }
 
     void touch(TermProbe probe) {
@@ -44,6 +58,9 @@ final class SummaryCache {
     void offer(TermProbe probe, long completeThrough) {
         Varints.Writer value = ENCODED.get().clear();
         probe.found.writeTo(value);
+        int end = value.size();
+        byte[] checksum = {(byte) ContentDigest.ofBytes(value.bytes(), 0, end), parityOf(value.bytes(), end)};
+        value.addBytes(checksum, 0, CHECKSUM_BYTES);
         buckets.put(probe, value.bytes(), value.size(), completeThrough);
     }
 

@@ -33,8 +33,8 @@ class MemtableTest {
 
     @Test
     void namesWithTheSameHashStayApart() {
-        var table = new NameTable(0, 0);
         long sameHash = 42L << 32;
+        var table = new NameTable(0, 0, (_, _, _) -> sameHash);
 
         for (int n = 0; n < 100; n++)
             assertThat(table.add(new byte[] {(byte) n}, 0, 1, sameHash)).isEqualTo(n);
