@@ -208,11 +208,19 @@ final class Bootstrap {
 
     /** Blocks. For a restored log with no pledge: it may be a founder's old disk, and then joins as one that lost data. */
     void rejoinIfItFounded(UUID history, Map<String, String> founders, Collection<String> witnesses) {
-        if (restoreRecord.hasFounded(history, witnesses)) join(history, founders, witnesses);
+        if (!restoreRecord.hasFounded(history, witnesses)) return;
+        learnOrigin(history, witnesses);
+        // A promoted log may have lagged, so only the others know where the history began.
+        if (lineage != null || !restoreMark.isOfAPromotion()) takeUp(history, founders);
     }
 
     /** Blocks. The record of restores comes first: the witnesses may be replaced as soon as this node has caught up. */
     void join(UUID history, Map<String, String> founders, Collection<String> witnesses) {
+        learnOrigin(history, witnesses);
+        takeUp(history, founders);
+    }
+
+    private void learnOrigin(UUID history, Collection<String> witnesses) {
         restoreRecord.inherit(history, witnesses);
         var descent = new Descent(context.network(), LINEAGE_LIMIT);
         // Before this node can be ready, so that it never tells a client of its history without the ancestors.
@@ -221,7 +229,6 @@ final class Bootstrap {
                     && descent.askLineage(address, history, told -> lineage = told)
                     && lineage != null) break;
         }
-        takeUp(history, founders);
     }
 
     /** Blocks. */
@@ -243,8 +250,13 @@ final class Bootstrap {
      */
     private void closeRestore() {
         if (!restoreMark.exists()) return;
-        if (folder.history() instanceof UUID history)
+        Lineage told =
+                folder.lineage() instanceof Lineage saved && saved.history().equals(folder.history()) ? saved : null;
+        if ((told == null || told.mayBeAbridged()) && folder.history() instanceof UUID history)
             restoreMark.lineageOf(history).ifPresent(folder::saveLineage);
+        // The founding brought this log up, and the disk has gone back since. A leader sends it what the founders
+        // added.
+        boolean lags = told != null && told.inheritedIndex() > log.lastIndex();
         if (log.lastIndex() > 0 && restoreMark.matches(log)) {
             Voters founders = Voters.of(
                     Objects.requireNonNull(folder.identity()).founders().keySet());
@@ -252,13 +264,14 @@ final class Bootstrap {
             if (folder.isLogUnproved()) folder.adoptLog();
             folder.saveCheckpoint(checkpoint);
             folder.bootFrom(checkpoint);
-            log.append(List.of(new LogEntry(
-                    log.lastIndex() + 1,
-                    log.termAt(log.lastIndex()),
-                    LogEntry.Kind.CONFIGURATION,
-                    founders.writeTo(new Encoder()).toBytes())));
+            if (!lags)
+                log.append(List.of(new LogEntry(
+                        log.lastIndex() + 1,
+                        log.termAt(log.lastIndex()),
+                        LogEntry.Kind.CONFIGURATION,
+                        founders.writeTo(new Encoder()).toBytes())));
         }
-        if (folder.history() instanceof UUID history) append(openingRules.lackedBy(log, history));
+        if (!lags && folder.history() instanceof UUID history) append(openingRules.lackedBy(log, history));
         new ImportMark(context.options().directory()).remove();
         restoreMark.remove();
     }

@@ -66,7 +66,7 @@ class RightDiskTest {
     private static final List<String> WRONG = List.of("n2", "n3");
 
     /** Which side's first election after the snapshots has the later term. */
-    private enum Later {
+    enum Later {
         RIGHT_DISKS,
         WRONG_DISKS,
         NEITHER

@@ -94,6 +94,34 @@ class PromoteTest extends PromotionFixture {
         committed(buyer.append(sale("A4", "di")));
     }
 
+    @Test
+    void oneThatLaggedAndGoesBackToBeforeTheFoundingNamesTheSameForkPoint() throws IOException {
+        start(options(1).replicas(3));
+        fill(3);
+        stopCurrent(cluster.replicas().getLast());
+        fill(3);
+        cluster.replicas().subList(0, 2).forEach(this::stopCurrent);
+        cluster.killAll();
+        LocalCluster next = newRegion(3);
+        for (int i = 0; i < 3; i++)
+            promote(move(cluster.replicas().get(i), next.nodes().get(i)), STOPPED, "--keep-rules")
+                    .succeeded();
+        LocalNode late = next.nodes().getLast();
+        Folders.copy(late.dataDir(), dir.resolve("snapshot"));
+        found(next);
+        List<Ancestor> ancestors = late.awaitReady().ancestors();
+
+        late.kill();
+        late.loseSeal();
+        Folders.delete(late.dataDir());
+        Folders.copy(dir.resolve("snapshot"), late.dataDir());
+        late.start();
+
+        assertThat(late.awaitReady().ancestors()).isEqualTo(ancestors);
+        logOfEveryNode();
+        assertThat(late.output()).doesNotContain("differs from the majority's");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void aPromotedClusterOwesNothingToTheOldMembershipAndOtherReplicasFollowIt(int oldVoters) throws IOException {
