@@ -97,7 +97,8 @@ enum Bug {
             Fault.POLITE_STOP,
             Promise.ONE_ORDER,
             new Gutted("index.tags.PartitionFilter", "mayHold"),
-            // Without this a node may notice as it starts, and rebuild its index.
+            // Without these two a node notices as it flushes or starts, and rebuilds its index.
+            new Gutted("index.tags.RunCheck", "step"),
             new Gutted("index.BatchCheck", "disagreement")),
     /** The leader's own findings are judged, so no answer is wrong. */
     WRONG_INDEX_IS_LEFT_ALONE(
