@@ -18,3 +18,5 @@ counts as data too. Telling the application's classes by their jar or package wa
 **So it no longer guesses.** Outside the listed libraries, a field passes only if it is null, holds exactly the elements, or is their `size`. A list of your own with an offset is refused until
 that is `transient`. The rule had also refused LRU maps, which `d09e3105` stored: the one number of a class with `removeEldestEntry` passes, if it is named as a capacity.
 `aHiddenCounterBesideAListsOwnStorageIsRefused` and `anLruMapIsStoredByItsEntries` failed before. TypeScript refuses every subclass, and Python takes only bytes or text.
+
+**A regression,** found by an independent check: where the LRU class itself was declared, a larger map came back cut to the default capacity. Its entries must now fit a new one. The same test failed before.

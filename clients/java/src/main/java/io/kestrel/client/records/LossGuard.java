@@ -22,6 +22,7 @@ import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -179,9 +180,33 @@ final class LossGuard extends BeanSerializerModifier {
                         "Properties would lose their defaults. Use a Map.")
                 : usual;
         return new Only<Map<?, ?>>(
-                withNoOwnField(bean, whole),
+                withNoOwnField(bean, withEveryEntry(bean.getBeanClass(), whole)),
                 LossGuard::survivesSorting,
                 "a map would lose an entry, since two of its keys compare as equal.");
+    }
+
+    /** Where an LRU map's own class is declared, it is read back into a new one, which has the default capacity. */
+    private static JsonSerializer<?> withEveryEntry(Class<?> type, JsonSerializer<?> usual) {
+        if (OwnFields.isOfTheJdk(type) || !LinkedHashMap.class.isAssignableFrom(type)) return usual;
+        return new Only<Map<?, ?>>(
+                withEveryEntry(type.getSuperclass(), usual),
+                property -> OwnFields.names(property.getType(), type),
+                map -> fitsANew(type, map),
+                "a new " + type.getName() + " would evict some of these entries as they are read back. Declare a Map.");
+    }
+
+    @SuppressWarnings("unchecked") // It is given the entries of a map of its own class.
+    private static boolean fitsANew(Class<?> type, Map<?, ?> entries) {
+        try {
+            Constructor<?> plain = type.getDeclaredConstructor();
+            plain.trySetAccessible();
+            var fresh = (Map<Object, Object>) plain.newInstance();
+            fresh.putAll(entries);
+            return fresh.size() == entries.size();
+        } catch (ReflectiveOperationException cannotBeMade) {
+            // Nor can Jackson make one, which reading the record back shows.
+            return true;
+        }
     }
 
     /** Jackson refuses keys that cannot be compared at all. */

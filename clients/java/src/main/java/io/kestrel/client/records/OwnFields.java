@@ -58,13 +58,18 @@ final class OwnFields {
 
     /** Any field may be data, except a hidden one of a known library's class that is not the declared one. */
     static boolean isPromised(Field field, JavaType declared) {
-        if (!isOfALibrary(field)) return true;
-        if (Modifier.isPublic(field.getModifiers()) || declared.isTypeOrSubTypeOf(field.getDeclaringClass()))
-            return true;
+        return !isOfALibrary(field)
+                || Modifier.isPublic(field.getModifiers())
+                || names(declared, field.getDeclaringClass());
+    }
+
+    /** At any depth of its type arguments. */
+    static boolean names(JavaType declared, Class<?> type) {
+        if (declared.isTypeOrSubTypeOf(type)) return true;
         for (int i = 0; i < declared.containedTypeCount(); i++) {
-            if (isPromised(field, declared.containedType(i))) return true;
+            if (names(declared.containedType(i), type)) return true;
         }
-        return declared.getContentType() != null && isPromised(field, declared.getContentType());
+        return declared.getContentType() != null && names(declared.getContentType(), type);
     }
 
     /** Whether a getter plainly shows something else. A defensive copy need not be equal, so only plain values and sizes are compared. */

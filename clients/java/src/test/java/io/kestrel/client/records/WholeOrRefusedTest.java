@@ -314,6 +314,10 @@ class WholeOrRefusedTest {
     public static class Recent extends LinkedHashMap<String, Integer> {
         private final int maxEntries;
 
+        public Recent() {
+            this(1);
+        }
+
         Recent(int maxEntries) {
             super(16, 0.75f, true);
             this.maxEntries = maxEntries;
@@ -341,6 +345,10 @@ class WholeOrRefusedTest {
         recent.putAll(Map.of("gig", 1, "opera", 2));
 
         comesBack(new Viewed(recent));
+        record Declared(List<Recent> caches) {}
+        isRefused(new Declared(List.of(recent)), "evict");
+        recent.remove("gig");
+        comesBack(new Declared(List.of(recent)));
         isRefused(new Viewed(new RecentOffers()), ".maxDiscount");
     }
 
