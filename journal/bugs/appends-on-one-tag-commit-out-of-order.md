@@ -54,3 +54,7 @@ half, 3 of 8 bursts still stalled, and with it none. That replaces the rule for 
 
 Such attempts can take a loser's turn. In one run of each, before the second half, a crowd of 100 needed 13 tries at p99 against 8, and in another mix 5 against 5. A reported p99 of 2 s for
 plain appends beside a crowd was not reproduced: it was under 100 ms before and after.
+
+**A crowd timed out in convoys,** as an independent check of them found: of 5,000 buyers, 2,829 were Refused. After a Conflict one read now finds the members that are sure to lose, and they go
+side by side (`TagOrderTest.andItsSureLosers…`, which failed before). A balance can fall, so no read proves a Declined. Those still go one at a time: of 10,000, 8,699 timed out.
+`norDoThoseThatAreDeclined` is expected to fail.

@@ -87,6 +87,10 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     protected void onEnd() {
+        leavePlace();
+    }
+
+    void leavePlace() {
         if (place == null) return;
         // A node may answer from its own index that a key is closed.
         place.leave(settled[0] instanceof Committed

@@ -1,18 +1,27 @@
 package io.kestrel.client;
 
+import io.kestrel.client.flow.Promise;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.FailedMember;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
+import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
+import io.kestrel.model.Selection;
 import io.kestrel.protocol.direct.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Appends that must be judged in order, by a leader that keeps none between requests. They travel as one group, so that a burst on one
@@ -24,6 +33,8 @@ final class Convoy {
     private static final int MOST_MEMBERS = 64;
     private static final int MOST_EVENTS = 1_000;
     private static final int MOST_DATA_BYTES = 1 << 20;
+
+    private static final Duration LONGEST_LOOK = Duration.ofSeconds(1);
 
     private static final Refused NOT_JUDGED =
             new Refused("an earlier append on one of its tags has no answer yet", Duration.ZERO);
@@ -88,6 +99,51 @@ final class Convoy {
             call.countAsSent();
             if (!call.settle(new Answer.ToAnyCall(isItsOwn ? answer : NOT_JUDGED), call.attempts)) open.add(call);
         }
+        if (answers.stream()
+                .anyMatch(answer -> answer instanceof Conflict lost && lost.cause() instanceof BrokenClause))
+            setSureLosersFree(open);
+        else sendAgain(open);
+    }
+
+    /**
+     * Each loser would fail a convoy of its own. But a clause that committed events break stays broken, so such an append gets the same answer
+     * whenever it is judged, and needs no place.
+     */
+    private void setSureLosersFree(List<AppendCall> open) {
+        List<Clause> clauses = open.stream()
+                .flatMap(call -> clausesOf(call).stream())
+                .distinct()
+                .toList();
+        if (clauses.isEmpty()) {
+            sendAgain(open);
+            return;
+        }
+        Read counts = new Read(
+                clauses.stream()
+                        .map(clause -> Selection.count(clause.query()).after(clause.after()))
+                        .toList(),
+                Consistency.ANY);
+        Promise<ReadResult> found = new Promise<>();
+        found.whenComplete((result, unanswered) -> {
+            Set<Clause> broken = new HashSet<>();
+            for (int i = 0; unanswered == null && i < clauses.size(); i++) {
+                if (result.matches().get(i).count() > clauses.get(i).tolerate()) broken.add(clauses.get(i));
+            }
+            for (AppendCall call : open) {
+                if (clausesOf(call).stream().anyMatch(broken::contains)) call.leavePlace();
+            }
+            sendAgain(open);
+        });
+        var read = new ReadCall.OfEvents(route, counts, true, true, Route.deadline(LONGEST_LOOK), found);
+        read.internal = true;
+        route.startAtOnce(read);
+    }
+
+    private static List<Clause> clausesOf(AppendCall call) {
+        return Objects.requireNonNull(call.loneAppend()).condition().clauses();
+    }
+
+    private void sendAgain(List<AppendCall> open) {
         // The last first, so that the first finds the others waiting.
         route.loop.later(() -> {
             for (int i = open.size() - 1; i >= 0; i--) {

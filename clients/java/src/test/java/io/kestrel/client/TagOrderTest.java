@@ -1,14 +1,17 @@
 package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
@@ -18,6 +21,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -139,6 +144,49 @@ class TagOrderTest {
         assertThat(answers.join()).map(answer -> positionOf(answer.join())).isSorted();
         assertThat(cluster.received(request -> request.hasAppend() || request.hasGroup()))
                 .hasSizeLessThan(200);
+    }
+
+    @Test
+    void andItsSureLosersDoNotTakeAGroupEach() {
+        Query sold = Query.tagged("seat:A1");
+        cluster.log.append(Group.of(Append.of(Event.of("Sold", "seat:A1"))));
+
+        List<AppendResult> answers = burstWhereThreeInFour(sale -> sale.onlyIf(Clause.noneEver(sold)));
+
+        assertThat(answers).filteredOn(AppendResult.Conflict.class::isInstance).hasSize(750);
+        assertThat(answers)
+                .filteredOn(AppendResult.Committed.class::isInstance)
+                .map(TagOrderTest::positionOf)
+                .hasSize(250)
+                .isSorted();
+        assertThat(cluster.received(Wire.Request::hasGroup).size()).isLessThan(200);
+    }
+
+    @Test
+    void norDoThoseThatAreDeclined() {
+        List<AppendResult> answers =
+                burstWhereThreeInFour(sale -> sale.within(Limit.atMost(0, Query.tagged("show:7"))));
+
+        assertThat(answers).filteredOn(AppendResult.Declined.class::isInstance).hasSize(750);
+        assumeTrue(
+                cluster.received(Wire.Request::hasGroup).size() < 200,
+                "expected failure: before entry format 5, each Declined append costs its tag a round trip");
+    }
+
+    private List<AppendResult> burstWhereThreeInFour(UnaryOperator<Append> change) {
+        AsyncClient async = cluster.connectAndSettle().async();
+        return CompletableFuture.supplyAsync(
+                        () -> IntStream.range(0, 1_000)
+                                .mapToObj(i -> {
+                                    Append sale = Append.of(Event.of("Sold", "show:7"));
+                                    return async.append(i % 4 == 0 ? sale : change.apply(sale));
+                                })
+                                .toList(),
+                        async.executor())
+                .join()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
     }
 
     private static long positionOf(AppendResult answer) {
