@@ -1,6 +1,5 @@
 package io.kestrel.cli.importing;
 
-import io.kestrel.node.importing.SourceLine.Next;
 import static io.kestrel.cli.importing.LineValues.base64;
 import static io.kestrel.cli.importing.LineValues.expect;
 import static io.kestrel.cli.importing.LineValues.flag;
@@ -23,6 +22,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.node.importing.SourceEvent;
 import io.kestrel.node.importing.SourceLine;
+import io.kestrel.node.importing.SourceLine.Next;
 import io.kestrel.protocol.text.TextFiles;
 import io.kestrel.protocol.text.Times;
 import java.io.IOException;
