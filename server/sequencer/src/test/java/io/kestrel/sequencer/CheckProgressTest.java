@@ -28,6 +28,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No attempt has time for a tenth of the log, which keeps growing. Their resends still count it exactly. */
 class CheckProgressTest {
@@ -60,14 +62,12 @@ class CheckProgressTest {
         assertThat(resend(late)).isEqualTo(new Conflict(new BrokenClause(0, Position.of(2 * SOLD))));
     }
 
-    @Test
-    void itSettlesThoughNoAttemptHasTimeToAskTwice() {
+    @ParameterizedTest
+    @ValueSource(ints = {2 * POSITIONS_AN_ATTEMPT, 3 * POSITIONS_AN_ATTEMPT - 10})
+    void itSettlesThoughNoAttemptHasTimeToAskTwice(int costOfAsking) {
         Append costly = SALE.onlyIf(new Clause(SALES, Position.START, SOLD));
 
-        assertThat(resend(
-                        costly,
-                        whole ->
-                                new Hurried(whole, new AtomicLong(3 * POSITIONS_AN_ATTEMPT), 2 * POSITIONS_AN_ATTEMPT)))
+        assertThat(resend(costly, whole -> new Hurried(whole, new AtomicLong(3 * POSITIONS_AN_ATTEMPT), costOfAsking)))
                 .isInstanceOf(Committed.class);
     }
 
