@@ -10,9 +10,9 @@ RUSH = ["--rush", "480", "--buyers", "8"]
 FLUSHING = ["--segment-mib", "1", "--index-memory-mib", "1"]
 
 
-def needs_the_rush(r, summary_files=100):
+def needs_the_rush(r):
     """The run proves nothing unless findings were trusted, indexes flushed, and newest matches and compressed blocks were read."""
-    r.mark("needs", facts=["onTrust", "summaryFiles", "newestReads", "fromBlocks"], least=summary_files)
+    r.mark("needs", facts=["onTrust", "summaryFiles", "newestReads", "fromBlocks"], least=100)
 
 
 async def hand_over(leader, successor):
@@ -34,9 +34,9 @@ async def B1(r):
 @schedule(flags=FLUSHING, load=RUSH)
 async def B2(r):
     """Stale findings: a front hears late, or its bundles are held back, while rules and leaders change."""
-    needs_the_rush(r, summary_files=20)  # it is too short for more than about 70
+    needs_the_rush(r)
     await sleep(4)
-    for seconds in (0.1, 0.3, 0.8, 1.6):
+    for seconds in (0.1, 0.3, 0.8, 1.6) * 2:
         a, _, cs = await r.roles()
         r.phase(f"followers hear {seconds} s late", serves=True)
         r.delay.update({(a, n): seconds for n in cs})

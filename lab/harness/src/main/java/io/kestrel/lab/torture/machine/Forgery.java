@@ -4,7 +4,9 @@ import io.kestrel.cli.local.Folders;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.AppendKey;
+import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.EntryFormat;
@@ -24,7 +26,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -130,9 +134,6 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
      * compresses to that length, only its time and its hash differ.
      */
     static Batch altered(Batch batch, ChainHead after) {
-        Batch first = altered(batch, after, 1);
-        // Writers' names and the further parts of appends are not copied, and no search makes up for those.
-        if (first.plainBytes() != batch.plainBytes()) return first;
         return IntStream.range(1, MASKS)
                 .mapToObj(mask -> altered(batch, after, mask))
                 .filter(other -> other.bytes().length == batch.bytes().length)
@@ -141,20 +142,24 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
     }
 
     private static Batch altered(Batch batch, ChainHead after, int mask) {
-        List<EncodedAppend> appends = new ArrayList<>();
+        var writer = new BatchWriter();
+        Map<Long, List<Runnable>> partsByPosition = new HashMap<>();
+        for (AppendPart part : AppendPart.values())
+            batch.forEachPart(
+                    part,
+                    (first, last, bytes, at, length) -> partsByPosition
+                            .computeIfAbsent(first, _ -> new ArrayList<>())
+                            .add(() -> writer.addPart(part, bytes, at, length)));
         for (AppendKey append : AppendKey.allIn(batch)) {
             List<Event> events = LongStream.range(append.firstPosition(), append.firstPosition() + append.eventCount())
                     .mapToObj(position -> altered(batch.event(position).event(), mask))
                     .toList();
-            appends.add(EncodedAppend.of(append.key(), events));
+            writer.setWriter(batch.event(append.firstPosition()).writer());
+            EncodedAppend.of(append.key(), events).addTo(writer);
+            partsByPosition.getOrDefault(append.firstPosition(), List.of()).forEach(Runnable::run);
         }
-        return Batch.seal(
-                after,
-                batch.term(),
-                batch.timestampMillis() + 1,
-                appends,
-                batch.controlRecords(),
-                EntryFormat.ofBatch(batch.bytes()));
+        batch.forEachControlRecord(writer::add);
+        return writer.seal(after, batch.term(), batch.timestampMillis() + 1, EntryFormat.ofBatch(batch.bytes()));
     }
 
     /** All data begins alike, and still does afterwards, so it compresses much as before. */

@@ -3,11 +3,15 @@ package io.kestrel.lab.torture.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.lab.torture.load.Dice;
+import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Event;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +36,21 @@ class ForgeryTest {
             if (forged.event(last).event().equals(real.event(last).event())) withTheirData++;
         }
         assertThat(withTheirData).isLessThanOrEqualTo(mostWithTheirData);
+    }
+
+    @Test
+    void alsoWithWritersAndFollowUps() {
+        for (int n = 1; n <= 60; n++) {
+            var writer = new BatchWriter();
+            for (EncodedAppend append : dice.several(1, 20, this::append)) {
+                writer.setWriter(dice.oneOf(List.of("", "shop", "tickets")));
+                append.addTo(writer);
+                if (dice.percent(30)) writer.addPart(AppendPart.FOLLOW_UP, new byte[] {8, 1}, 0, 2);
+            }
+            Batch real = writer.seal(ChainHead.EMPTY, 1, n, EntryFormat.NEWEST);
+
+            assertThat(Forgery.altered(real, ChainHead.EMPTY).bytes()).hasSameSizeAs(real.bytes());
+        }
     }
 
     private EncodedAppend append() {
