@@ -172,23 +172,77 @@ These changes were made against intermittent failures. A review that wrote none 
 
 ## Since `d09e3105`
 
-Each verdict is that of a reader who did not write the change, unless it says otherwise.
+Each verdict is that of a reader who did not write the change. The latest reader ran nothing.
 
 | Test | What changed | Verdict |
 |---|---|---|
 | `UnheardTest`, `WholeOrRefusedTest`, `test_histories.py`, `HistoryScenarios`, `BarePositionTest`, `CutOffSubscriptionTest`, `RejoinRulesTest` | More cases, and expected failures became demands | Stricter |
-| `FrontsTest.aFrontThatAgrees…` | After the leader shed part of its burst on starved cores, it resent what was refused as overloaded | Restored, with [a fix](bugs/commits-rested-on-one-index.md). Not reviewed |
+| `FrontsTest.aFrontThatAgrees…` | After the leader shed part of its burst on starved cores, it resent what was refused as overloaded | Restored, with [a fix](bugs/commits-rested-on-one-index.md) |
 | `FrontsTest`, `DisputedIndexTest` | They had lost their assertions on the status | Mended |
-| `Groups.throughAFront` | A front's counts are compared, and no longer adopted | Each count that a front sends is now held against the model's. Not reviewed |
-| `CheckProgressTest`'s expected failure | Replaced by `CostlyAppendsSettleTest`, since the fix lies outside its model | Not reviewed |
-| `ReadCostTest`, the log's `SickDiskTest` | Their old limits are back, as expected failures | Not reviewed |
-| The fault run's `recoversWithin` | It mends the bucket if any voter waits for it | **Looser, and not restored** |
+| `Groups.throughAFront` | A front's counts are compared, and no longer adopted | Mended: each count is held against the model's, not against a second run of the same code |
+| `CheckProgressTest`'s expected failure | Replaced by `CostlyAppendsSettleTest`, since [the fix](bugs/resent-check-shrinks-to-nothing.md) lies outside its model | Shown wrong. The new bound, 40 resends in 80 s, is not relative to the count's cost. The old case's demand that the append settles was lost, and is back. |
+| `ReadCostTest`, the log's `SickDiskTest` | Their old limits are back, as expected failures | The old numbers, and the newer limits are still demanded |
+| The fault run's `recoversWithin` | After 10 s it mends the bucket for voters that wait for it | Shown wrong: that wait [is documented](../docs/guarantees.md#where-the-cluster-waits). It also did so where a majority could carry on without them, which was **looser, and is mended.** |
 | `NewHistoryTest` | It forges its uncommitted sale, since a leader with no follower writes nothing | **Narrower** |
 | `EarlierReleasesTest` | It makes the archive's `.kestrel` first | It covers more, but needs the new manual step |
-| `RightDiskTest` | The assertion that there is no alarm became an expected failure | Weaker in form. It had pinned the bug. |
+| `RightDiskTest` | The assertion that there is no alarm became an expected failure, and then a demand for the alarm | Stricter, and in three orders of terms |
 | `ConnectionOwnerTest` | A revoked token's request stays open for 5 s, not 60 | Looser, as the fix demands. A new test bounds it. |
-| `DispatcherSimulation`; `P32` of `lab/blackbox` | The heap's bound goes by the largest share; an ended receipt leaves its key open | Relaxed with reason |
-| `PeerFuzzTest` | Moved to bundles | As strict, but it does not fuzz `CONFIRM_FINDINGS` |
+| `DispatcherSimulation`; `P32` and `load.py` of `lab/blackbox` | The heap's bound goes by the largest share; an ended receipt leaves its key open, so the load does not expect its reuse to be refused | Relaxed with reason. Every other Declined key is tried as before. |
+| `PeerFuzzTest` | Moved to bundles | As strict, and it now fuzzes `CONFIRM_FINDINGS` |
 | The benchmarks and the shop | They use `inAnyOrder()` | They no longer exercise the client's default |
 | `ViewHistoryTest` | It kills the voters without waiting for the survivors again | Restored |
-| `IdleConnectionsTest`; `HistoryViewTest`; `DispatcherSimulation.feed` | A new test's floor fell from 250 to 200; a voter stops only for later events; it fires due timers | No verdict by name |
+| `IdleConnectionsTest` | After a failure, its floor fell from 250 subscribers to 200, and its append got 60 s | **Looser, and not restored.** `SmallNodeCapacityTest` demands 450 of a real replica. |
+| `DispatcherSimulation.feed` | It fires due timers before it measures the heap | Accepted: the dealer's loop does too, and one call no longer fires them all. The heap just before them is not bounded. |
+| `HistoryViewTest`, `SilentDuringALossTest` | After an accepted loss a voter stops only for a commit that it saw. It used to stop always. | Reversed with [the fix](bugs/HANG3-silent-during-an-accepted-loss.md). Both sides are asserted, and `RightDiskTest` demands the copy and the alarm. |
+| `SickLeaderScenariosTest` | Its second starved leader gets a tenth of a core, and the expected failure is a demand | Stricter. The leader that is slow on a whole core keeps its own case. |
+| `ForkSimulation` | Real pledges, leaders that go on selling, and disks from an earlier history. A base runs one vouch at a time, as the real one does. | Stricter, with four more planted bugs |
+| `WrongIndexTest`, `DisputedIndexTest`, `TagDirectoryTest`, `WrongIndex` | Forged files are recorded as checked | As strict: a start would now find them before the check under test. New cases leave the record out. |
+| `AxonSuiteTest` | One case gets Axon's own markers, with the positions of ours | As strict on positions. It no longer shows that our marker equals Axon's, which it no longer does. |
+| `WholeOrRefusedTest` | Its list with an offset no longer has one | Reversed with [the fix](bugs/record-loses-a-subclasss-private-field.md), which refuses such a list |
+| `AppendTest`, `AppendOrderTest`, `TurnsTest`, `PromotedRulesTest`, `ReplicaCertificateTest`, the clients' tables of unheard addresses | They demand an order or a refusal that they did not | Stricter |
+| `KafkaRelayTest` | Its reader drops repeats by key and history | As strict: the old case has one history |
+| `AnyMatchTest`; two scripts of `lab/known-bugs` | Deleted, with its class; with their bugs | Sound. `SmallNodeCapacityTest` and `RestoreDefaultsTest` have the scripts' cases. |
+| `ClientGuideTest` | Three cases moved to `ModellingGuideTest`, with the guide's new checkout | Stricter: each old demand has a counterpart |
+| `LEADER_SKIPS_THE_CHECK_OF_A_FRONTS_HEAD` | Replaced by `WRONG_INDEX_IS_LEFT_ALONE` | Sound: the leader judges only its own findings, so the old bug changes no answer by itself. The new one tries another promise's checker. |
+| `RULE_APPLIES_LATE`, `DIRECTORY_MISSES_TAGS` | Each switches off a new guard that would notice it | As strict on the checker |
+| The fault run's last calls, and three more turns of `STALLED_ROUND` | New, with dice of their own | Stricter. Five planted bugs may now be caught by those calls, so nothing shows that the random load catches them. |
+| U1 and U2 of `lab/blackbox` | They start on `d09e3105` in format 4, not on `2f8ca06c` in format 3 | Right, since this build does not talk to that one. But **narrower:** they no longer anchor an earlier log under faults. |
+| The tests of exports, promotions, clocks and tokens; `DamageTest`, `PowerLossTest`, `HelmPodsTest`, `ListenerTest`, `MemoryStore` | New fields, flags and names | As strict |
+
+### The tests that were loosened before `d09e3105`
+
+| Test | Cause | Today |
+|---|---|---|
+| Five bugs of `PlantedBugTest` | Short runs missed them | [Restored](bugs/planted-bugs-hid-themselves.md#back-to-their-first-form) |
+| `PlantedRaces` | It could not be started, and one scene missed its bug | Restored, with a new scene |
+| `ViewHistoryTest` | It avoided a bug | Restored |
+| `SickDiskTest.alsoIfTheLaggardStarts…` | A probe could reach the laggard before one hung | Restored: it starts under a sitting leader, cut off until the probe hangs |
+| `OutgrownDiskTest` | Its cases went with their guard | [Three are restored](bugs/LOSS11-forked-founder-serves-its-fork.md), with the guard |
+| The log's `SickDiskTest`; `ReadCostTest`, tags and keys | Blocks, summaries and a growing filter read more | Expected failures, at the old limits |
+| `RightDiskTest`, two cases | Those disks look as they would after a power cut | Replaced: a copy and the alarm are demanded. A new id after an unnoticed rollback is an expected failure. |
+| `NoMajorityTest`, `SequencerTest`, TypeScript's scripted tests, `CopiedSegmentsTest`, `RejoinTest`'s message | They timed cold code or stalls, or raced their scene | Shown wrong, and replaced |
+| `FOUNDED_ONCE`, `P58`, `P149` | A vouch begins a new history | Replaced with the design. `P149`'s 3 s are **still looser.** |
+| `awaitHealing`; F5, R, XR, X1, XF and D9 | A reboot beside an empty disk needs a vouch | **Still looser,** like the promise. Up to 60 and 20 s do not count. |
+| `RandomFaults`, both `RejoinTest`s, `HealingTest` and the others that had such a reboot | The same | **Still looser:** an old disk, kept seals, a vouch, or faults in turn |
+| `ChangedRecordTest`, `LaggingMarkTest`, `EarlierVotersTest`, `TwoLocalClustersTest` | Cases went, or were reversed, with their guards | **Still looser.** The last one's stranger is an expected failure of `UnheardTest`. |
+| `Forgery` | It copied neither writers' names nor an append's further parts | Restored, and `ForgeryTest` demands the length. No run of `v7` with it is recorded. |
+| B2's `summaryFiles` | The schedule was too short for 100 | Restored: it plays its delays twice. No run of that is recorded. |
+| `HistoryTest`, `LaggardTest`, `SealTest`, `TestCluster` | A step of the set-up can fail on busy cores | **Still looser** in the set-up only |
+| The suite's watchdog | The analysis needs over 16 minutes | **Still looser:** 30 for every test |
+
+### Those that failed now and then
+
+[The runs](intermittent-tests.md) are recorded apart.
+
+| Test | Cause | Today |
+|---|---|---|
+| `PlantedBugTest`'s three thin margins; `PlantedRaces` | Only chance made the calls or met the stall | Stricter: the run makes them, and has more turns. Seeds are still random. |
+| `PlantedPauseTest` | One election may be soon enough, and waits for a core excuse a pause | Shown wrong, and replaced: 30 s, not 3. **Looser below eight cores,** where its rate falls. It can still miss on full ones. |
+| `ShortTortureTest`, `PromotionTortureTest` | A silent bucket; none found | The first is replaced, as `recoversWithin` above. The second is unchanged. |
+| `NamesTest`, `test_names.py` | A host that is a second late counts as dead | Shown wrong, and replaced |
+| `BenchCommandTest`'s fleet | It compared different entries | Shown wrong, and replaced |
+| `TypeScriptClientTest` | [A refusal taken for Unknown](bugs/typescript-takes-a-refusal-for-unknown.md). That of `OTHER_HISTORY` is only inferred. | Unchanged; the client was fixed |
+| `ArchiveCatchUpTest`, `HttpReadTest` | [Bugs](bugs/garbled-answers-get-too-few-tries.md) of [the store](bugs/stuck-subscribers-get-a-read-refused.md) | The store was fixed |
+| `RightDiskTest`, `FrontsTest` | A leftover entry, and a page back in memory. Both are inferred. | Set-ups replaced, with the same assertions |
+| `ReadCostTest` | The filter's growth | An expected failure |
+| `HttpOverloadTest`, `DisputedIndexTest`, `FairPoolTest`, `ConsoleTest`, `TicketsAppTest` | Races in the tests | Shown wrong, and replaced, as judged in the section before |
