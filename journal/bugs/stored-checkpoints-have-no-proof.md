@@ -34,5 +34,8 @@ It goes by `covers` now. `aResetAfterARestoreReplaysOnly…` failed before.
 delivery ends with an id that has the term and no event, which a browser keeps and shows to no handler. That costs about
 50 bytes a delivery. `NewHistoryTest.afterATrueVouchAReaderThatHadTheLastCommitCarriesOn` was seen to fail without it.
 
+An independent check found that `d09e3105` refuses such an id, which closed a reader during a rolling upgrade. It is sent
+only once the cluster writes entry format 5 (`HttpReadTest`).
+
 **A plain subscription** takes a stored term in all three clients, and keeps the latest as it runs. That test and each
 client's tests of histories cover it. A checkpoint that was stored without one still has no proof.

@@ -148,6 +148,12 @@ public final class MemoryStore implements EventStore, Administration {
 
     volatile @Nullable String lastKey;
     volatile int entryFormat = EntryFormat.NEWEST;
+    volatile long appliedTerm;
+
+    @Override
+    public long appliedTerm() {
+        return appliedTerm;
+    }
 
     @Override
     public CompletableFuture<List<AppendResult>> append(FlatGroup flat, Caller caller) {

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.Call;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
@@ -50,7 +51,12 @@ final class EventStream {
             ResumePoint.requireStill(history, call);
             stream.open();
         };
-        call.subscribe(query, point.after(), onOpen, delivery -> stream.send(delivery, call.appliedTerm()));
+        call.subscribe(query, point.after(), onOpen, delivery -> stream.send(delivery, termForIds(call)));
+    }
+
+    /** None while the reader may come back to a node of the previous release, which would refuse such an id for good. */
+    private static long termForIds(Call call) {
+        return call.entryFormat() >= EntryFormat.EXTENDED_RECORDS ? call.appliedTerm() : 0;
     }
 
     /** An id with no data is no event, but a reader that has had no event yet then names its history when it comes back. */
