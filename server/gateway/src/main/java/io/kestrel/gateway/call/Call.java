@@ -223,7 +223,7 @@ public final class Call {
         admission.sampler().read(permit.token().name(), selections);
     }
 
-    int entryFormat() {
+    public int entryFormat() {
         return admission.store().ping().entryFormat();
     }
 
