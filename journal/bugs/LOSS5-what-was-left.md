@@ -34,3 +34,6 @@ A new version in the root's name would not have covered a backup that was begun 
 - A replica that is promoted with no archive, or with one that the restore did not read or could not write, meets nothing that knows of the restore.
 - The third: a copy without `histories/` that only `d09e3105` has written. That release writes no such folder for a first history, and no entry names its
   history. After a vouch, the copy has the very bytes of a sound backup of a cluster that had an election. No check can refuse one and pass the other.
+
+An independent check found the first of these after a promotion too. `promote` cannot mark the archive, since its siblings need it unmarked. It leaves the
+file `promoted-archive`, and each founder makes the mark once it has a leader. `RestoreDefaultsTest` has the case. A restore from a backup knows of no archive.

@@ -40,3 +40,5 @@ Not taken:
 - Applying the changes beyond `--through` unasked. A restore may be meant to undo just such a change.
 - A cluster that takes no appends until the rules are confirmed. It stalls the same procedures, later, and needs a gate in the commit path.
 - Staying closed for some seconds after `init`. No time is long enough for an operator.
+
+An independent check found no way left to say that no rule holds: an empty file is refused, since a listing that failed leaves one. `--no-rules` says it.

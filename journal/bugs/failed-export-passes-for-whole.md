@@ -28,3 +28,5 @@ Not taken: an opening and a closing line. A middle piece has neither, and progra
 **Left.** The lines of `d09e3105` have no marks, and look like another store's, so one that lacks its last line of rules passes.
 
 A `salvage` that fails prints `exportFailed` too. One that leaves something out ends on `"moreEvents":true`, so it is imported only with `--expect`. `SalvageTest` has both.
+
+An independent check gave an empty file beside a whole one, and it passed. Each file of an export must now have a line.

@@ -176,7 +176,7 @@ public final class Archive {
     }
 
     /**
-     * Notes that a restore has taken the place of {@link #history}, for read replicas that were not running to hear of it. It gives
+     * Notes that a restore or a promotion has taken the place of {@link #history}, for read replicas that were not running to hear of it. It gives
      * up at once, since the place may be read-only.
      */
     public void markReplaced() throws IOException {

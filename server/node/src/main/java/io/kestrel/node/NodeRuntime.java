@@ -16,6 +16,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.archive.ArchiveVerdict;
 import io.kestrel.node.archive.Archiver;
 import io.kestrel.node.archive.LossGuard;
+import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.config.ArchiveOptions;
@@ -282,6 +283,7 @@ final class NodeRuntime implements AutoCloseable {
         healing.watch(consensus, indexer, verdict::lastListed, () -> guard != null && guard.mayYetGiveAVerdict());
         fileCatchUp.start();
         if (guard != null) guard.start();
+        if (!follows) own(new ReplacedArchive(config, consensus)).start();
         if (archiver != null) archiver.start();
         disk.start();
         if (keeper != null) keeper.start();

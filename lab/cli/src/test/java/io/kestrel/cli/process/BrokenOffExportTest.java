@@ -1,7 +1,7 @@
 package io.kestrel.cli.process;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.model.Rule;
 import java.io.IOException;
@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** An export that was killed, or of which a piece was mislaid, does not pass for a whole one. */
 class BrokenOffExportTest extends RealProcessTest {
@@ -25,7 +26,10 @@ class BrokenOffExportTest extends RealProcessTest {
                 .findFirst()
                 .orElseThrow();
         List<String> filtered;
-        try (var output = new ProcessBuilder("sh", "-c", filter).redirectInput(whole.toFile()).start().inputReader()) {
+        try (var output = new ProcessBuilder("sh", "-c", filter)
+                .redirectInput(whole.toFile())
+                .start()
+                .inputReader()) {
             filtered = output.lines().toList();
         }
 
@@ -40,8 +44,16 @@ class BrokenOffExportTest extends RealProcessTest {
         committed(client().append(sale("A1", "ada")));
         importing(export()).succeeded();
 
-        assertThat(importing(List.of(), "--expect", "1").endedWith(ExitCode.FAILED).err()).contains("is empty");
+        assertThat(importing(List.of(), "--expect", "1")
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("is empty");
         importing(List.of("{\"after\":1}")).succeeded();
+        String killed = Files.createFile(dir.resolve("killed")).toString();
+        assertThat(importing(export(), killed, "--expect", "1")
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("killed is empty");
     }
 
     @Test
@@ -51,14 +63,17 @@ class BrokenOffExportTest extends RealProcessTest {
         importing(lines.subList(0, 1), "--expect", "1").succeeded();
         importing(lines.subList(1, 2)).endedWith(ExitCode.FAILED);
 
-        assertThat(importing(lines.subList(4, lines.size())).endedWith(ExitCode.INVALID).err())
+        assertThat(importing(lines.subList(4, lines.size()))
+                        .endedWith(ExitCode.INVALID)
+                        .err())
                 .contains("a record is missing after position 2");
         importing(List.of("{\"after\":2}")).endedWith(ExitCode.FAILED);
         importing(lines.subList(2, lines.size())).succeeded();
     }
 
     private void assertThatOnlyTheWholeImports(List<String> lines) throws IOException {
-        for (int kept = 0; kept < lines.size(); kept++) importing(lines.subList(0, kept)).endedWith(ExitCode.FAILED);
+        for (int kept = 0; kept < lines.size(); kept++)
+            importing(lines.subList(0, kept)).endedWith(ExitCode.FAILED);
         assertThat(importing(lines).succeeded().err()).contains("Rules in force: 1.");
         assertThat(importing(lines).succeeded().err()).contains("Rules in force: 1.");
     }
@@ -79,7 +94,8 @@ class BrokenOffExportTest extends RealProcessTest {
 
     private CommandRun importing(List<String> lines, String... options) throws IOException {
         Path file = Files.write(dir.resolve("lines"), lines);
-        List<String> arguments = new ArrayList<>(List.of("import", file.toString(), "--data", dir.resolve("data").toString()));
+        List<String> arguments = new ArrayList<>(
+                List.of("import", file.toString(), "--data", dir.resolve("data").toString()));
         arguments.addAll(List.of(options));
         return CommandRun.of(arguments.toArray(String[]::new));
     }

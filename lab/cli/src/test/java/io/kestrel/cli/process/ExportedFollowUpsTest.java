@@ -55,7 +55,11 @@ class ExportedFollowUpsTest extends RealProcessTest {
                 .extracting(stored -> stored.event().tags().getFirst())
                 .containsExactly("seat:A1", "seat:A3");
         assertThat(committed(client().append(paid)).duplicate()).isTrue();
-        assertThat(kestrel("read", "--export").succeeded().out().lines()).containsAll(Files.readString(source).replace("\"moreEvents\":false", "\"moreEvents\":true").lines().toList());
+        assertThat(kestrel("read", "--export").succeeded().out().lines())
+                .containsAll(Files.readString(source)
+                        .replace("\"moreEvents\":false", "\"moreEvents\":true")
+                        .lines()
+                        .toList());
         kestrel("verify").succeeded();
     }
 

@@ -9,6 +9,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -139,6 +140,51 @@ class RestoreDefaultsTest extends PromotionFixture {
         assertThatThrownBy(() -> byThePreviousRelease(place, "five")).hasMessageContaining("entry-format-5");
         assertThat(dir.resolve("five")).doesNotExist();
         restore(place, "own", "--nodes", "1");
+    }
+
+    @Test
+    void aReplicaThatMissedAPromotionLearnsOfItFromTheOldArchive() throws IOException {
+        String place = faultyBucket().location();
+        start(archivingTo(place, options(1).replicas(1)));
+        committed(client().append(sale("A1", "ada")));
+        loseTheRegion();
+        Path late = cluster.node("r2").dataDir();
+        LocalCluster next = newRegion(1);
+        Folders.copy(late, next.node("n1").dataDir());
+        Folders.copy(late, dir.resolve("sibling"));
+        promote(next.node("n1").dataDir(), STOPPED, "--archive", place).succeeded();
+        promote(dir.resolve("sibling"), STOPPED, "--archive", place).succeeded();
+
+        next.node("n1").reconfigure(spec -> spec.plusJvmFlags(TestCredentials.jvmFlags()));
+        found(next);
+
+        await("the mark", () -> Files.notExists(next.node("n1").dataDir().resolve("promoted-archive")));
+        assertThat(promote(late, STOPPED, "--archive", place)
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("had given up");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterWhoseLastRuleWasRemovedCanBeginWithNone(boolean isPromoted) throws IOException {
+        start(options(1).replicas(1));
+        client().admin().setRule(ONE_A_SEAT);
+        committed(client().append(sale("A1", "ada")));
+        stopCurrent(cluster.node("r2"));
+        backUpAndLoseTheCluster();
+
+        if (isPromoted) {
+            LocalCluster next = newRegion(1);
+            promote(move(cluster.node("r2"), next.node("n1")), STOPPED, "--no-rules")
+                    .succeeded();
+            found(next);
+        } else {
+            restoring("--parent-dead", "--no-rules").succeeded();
+            start(ClusterOptions.in(dir.resolve("restored")).light());
+        }
+
+        assertThat(client().admin().rules()).isEmpty();
     }
 
     private void sellAndSave(String seat) {

@@ -2,10 +2,13 @@ package io.kestrel.archive.store;
 
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Where an archive lies. It holds no credential, so it may be printed. */
@@ -15,10 +18,18 @@ public sealed interface ArchiveLocation {
     /** Touches neither the disk nor the network. */
     ObjectStore open();
 
+    /** What {@link #parse} takes for this very place, in any working folder. */
+    String inFull();
+
     record Folder(Path path) implements ArchiveLocation {
         @Override
         public ObjectStore open() {
             return new FolderStore(path.toAbsolutePath());
+        }
+
+        @Override
+        public String inFull() {
+            return path.toAbsolutePath().toString();
         }
 
         @Override
@@ -36,6 +47,19 @@ public sealed interface ArchiveLocation {
         @Override
         public ObjectStore open() {
             return new S3Store(this);
+        }
+
+        @Override
+        public String inFull() {
+            var settings = new StringJoiner("&");
+            if (endpoint != null) settings.add("endpoint=" + endpoint);
+            if (region != null) settings.add("region=" + region);
+            return "s3://" + name + "/" + escaped(prefix)
+                    + (settings.length() == 0 ? "" : "?" + escaped(settings.toString()));
+        }
+
+        private static String escaped(String text) {
+            return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
         }
 
         @Override

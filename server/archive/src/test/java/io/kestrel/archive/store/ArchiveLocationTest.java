@@ -20,6 +20,15 @@ class ArchiveLocationTest {
 
     @ParameterizedTest
     @ValueSource(
+            strings = {"/backups/a b", "s3://acme", "s3://a_b/c%20d+é%25/e?region=auto&endpoint=https://[::1]:9000/x"})
+    void itCanBeWrittenDownInFull(String text) {
+        ArchiveLocation place = ArchiveLocation.parse(text);
+
+        assertThat(ArchiveLocation.parse(place.inFull())).isEqualTo(place);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
             strings = {
                 "s3://key:hunter2@acme/a",
                 "s3://acme/a?secret=hunter2",

@@ -13,6 +13,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
+import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.promotion.Promotion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -96,7 +97,7 @@ public final class PromoteCommand implements Runnable {
     }
 
     private void promote() throws IOException {
-        List<Rule> rules = Objects.requireNonNullElse(rulesChoice.read(), List.of());
+        List<Rule> rules = rulesChoice.read();
         try (Promotion promotion = Promotion.of(data)) {
             if (!rehearsal) requireStopped(promotion.replica().voters());
             if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
@@ -110,6 +111,9 @@ public final class PromoteCommand implements Runnable {
                             source.log().end().lastListed().chain().position());
                 Promotion.Outcome outcome = promotion.run(
                         source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, rules, job::reached);
+                if (source != null && archive != null && !rehearsal)
+                    ReplacedArchive.remember(data, archive, source.history());
+                if (rehearsal) ReplacedArchive.forget(data);
                 report(outcome, promotion.replica().history());
                 if (!outcome.gaps().isEmpty()) throw incomplete(outcome.gaps());
             }
@@ -129,7 +133,7 @@ public final class PromoteCommand implements Runnable {
         return new CommandFailure(
                 ExitCode.FAILED,
                 data
-                        + " holds a history that its voters had given up, as in a restore, so it lacks all that they have committed since. "
+                        + " holds a history that its voters had given up, as in a restore or a promotion, so it lacks all that they have committed since. "
                         + "Nothing was changed. Use 'kestrel restore' on the cluster's newest archive. To go back to this history on purpose, add --revive.");
     }
 

@@ -26,18 +26,23 @@ final class RulesChoice {
     @Option(
             names = "--keep-rules",
             description =
-                    "Or declare that the rules which survived are the right ones. To replace a cluster that has had rules takes one of the two.")
+                    "Or declare that the rules which survived are the right ones. To replace a cluster that has had rules takes one of these three.")
     boolean keep;
+
+    @Option(names = "--no-rules", description = "Or begin with none.")
+    boolean none;
 
     /** Null for the log's own. */
     @Nullable
     List<Rule> read() {
-        if (file != null && keep) throw CommandFailure.invalid("Give either --rules or --keep-rules.");
+        if (file == null ? keep && none : keep || none)
+            throw CommandFailure.invalid("Give only one of --rules, --keep-rules and --no-rules.");
+        if (none) return List.of();
         return file == null ? null : RulesFile.read(file);
     }
 
     boolean isMade() {
-        return keep || file != null;
+        return keep || none || file != null;
     }
 
     /** For every batch of the old cluster, unless the choice is made. */

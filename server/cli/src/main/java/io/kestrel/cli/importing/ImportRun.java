@@ -8,9 +8,11 @@ import io.kestrel.node.importing.ImportFolder;
 import io.kestrel.node.importing.Importer;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the files' lines into one folder, up to the first that is bad. */
@@ -41,8 +43,10 @@ record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLon
     private @Nullable String takeAll(SourceReader source, Importer importer, long totalBytes) {
         reporter.step("waiting for the source", 0, 0);
         long linesBefore = 0;
+        Set<SourceFile> empty = new LinkedHashSet<>(files);
         while (source.next() instanceof ParsedLines piece) {
             if (piece.beginsFile) linesBefore = 0;
+            if (!piece.events.isEmpty()) empty.remove(piece.file);
             if (importer.add(piece.events, piece.lookUps) instanceof Importer.Rejection rejection)
                 return at(
                         piece,
@@ -54,6 +58,7 @@ record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLon
             if (totalBytes > 0) reporter.report(doing, importer.position(), (double) source.bytesRead() / totalBytes);
             else reporter.step(doing, importer.position(), expected.orElse(0));
         }
+        empty.forEach(file -> importer.onEmptyFile(file.name()));
         return null;
     }
 

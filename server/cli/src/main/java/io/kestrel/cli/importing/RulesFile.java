@@ -39,7 +39,7 @@ public final class RulesFile {
             throw refusal(file, e.toString());
         }
         // As a listing that failed leaves it.
-        if (rules.size() == 0) throw refusal(file, "it is empty");
+        if (rules.size() == 0) throw refusal(file, "it is empty. For a cluster with none, say --no-rules");
         return rules.all();
     }
 

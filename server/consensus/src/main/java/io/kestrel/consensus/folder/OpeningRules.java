@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules with which a promoted cluster is to begin. Its founders' logs end apart until {@code init}, so the changes can only be
@@ -37,9 +38,16 @@ public final class OpeningRules {
         this.folder = folder;
     }
 
-    /** @param rules with none, the log's own stay in force */
-    public void want(List<Rule> rules) {
-        file(WANTED).write(toBytes(rules));
+    /** @param rules if null, the log's own stay in force */
+    public void want(@Nullable List<Rule> rules) {
+        if (rules == null) file(WANTED).write(new byte[0]);
+        else file(WANTED).write(rules.isEmpty() ? aBatchWithNoRule() : toBytes(rules));
+    }
+
+    private static byte[] aBatchWithNoRule() {
+        return encode(
+                new Encoder(),
+                RuleBatches.seal(ChainHead.EMPTY, RestoreMark.TERM, List.of(new ControlRecord.RuleRemoved("all"))));
     }
 
     public static byte[] toBytes(List<Rule> rules) {
@@ -62,14 +70,17 @@ public final class OpeningRules {
     public List<Batch> batchesAfter(Fingerprint last, Supplier<List<Rule>> inForce) {
         List<Rule> wanted;
         try {
-            wanted = read(WANTED).map(OpeningRules::rulesIn).orElse(List.of());
+            wanted = read(WANTED)
+                    .filter(Decoder::hasMore)
+                    .map(OpeningRules::rulesIn)
+                    .orElse(null);
         } catch (DamagedFileException | MalformedException _) {
             throw InvalidRequestException.malformed(
                     "cluster",
                     folder.resolve(WANTED)
                             + " is damaged. Stop that node, and run 'kestrel promote' on its folder again.");
         }
-        if (wanted.isEmpty()) return List.of();
+        if (wanted == null) return List.of();
         return RuleBatches.seal(last.chain(), last.term(), RuleBatches.changes(inForce.get(), wanted));
     }
 

@@ -109,7 +109,7 @@ final class ArchivePresence {
 
     /** The same, or that the archive which this history is to carry on was here. */
     @Nullable
-    synchronized String objectionToAnEmptyPlace(Succession succession) throws IOException {
+    synchronized String objectionToAnEmptyPlace(ArchiveSuccession succession) throws IOException {
         if (objectionToFindingNone(succession.history()) instanceof String objection) return objection;
         return wasHere(succession, SightingNote.read(note)) ? "It was there, and is gone." : null;
     }
@@ -121,7 +121,8 @@ final class ArchivePresence {
      * @param end what a listing has just found
      */
     @Nullable
-    synchronized String objectionTo(Succession succession, Fingerprint end, long markedIndex) throws IOException {
+    synchronized String objectionTo(ArchiveSuccession succession, Fingerprint end, long markedIndex)
+            throws IOException {
         String own = identityOf(succession.history());
         String noted = SightingNote.read(note);
         boolean damaged = noted != null && identityIn(noted) == null;
@@ -144,7 +145,7 @@ final class ArchivePresence {
         return null;
     }
 
-    private boolean wasHere(Succession succession, @Nullable String noted) {
+    private boolean wasHere(ArchiveSuccession succession, @Nullable String noted) {
         return identities(noted)
                 .filter(identity -> placeOf(identity).equals(location.toString()))
                 .map(ArchivePresence::historyOf)

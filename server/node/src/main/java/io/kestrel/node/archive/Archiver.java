@@ -216,7 +216,7 @@ public final class Archiver implements AutoCloseable {
         Archive known = Objects.requireNonNull(archive);
         Fingerprint reached = log.findEnd();
         long marked = known.log().markedEnd();
-        Succession succession = succession(known.history());
+        ArchiveSuccession succession = succession(known.history());
         // It may have vanished between the two listings, and a mark in the empty place would pass for the archive.
         if (marked == 0 && reached.index() > 0) reached = log.findEnd();
         if (presence.objectionTo(succession, reached, marked) instanceof String objection) throw vanished(objection);
@@ -230,8 +230,8 @@ public final class Archiver implements AutoCloseable {
         return new Sighting(reached, new ArchiveEnd(log.lastListed(), marked));
     }
 
-    private Succession succession(UUID history) {
-        return new Succession(history, consensus.lineage());
+    private ArchiveSuccession succession(UUID history) {
+        return new ArchiveSuccession(history, consensus.lineage());
     }
 
     private boolean isAhead(Sighting seen) {

@@ -103,6 +103,7 @@ public final class Importer implements AutoCloseable {
     private @Nullable List<Rule> undatedRules;
 
     private boolean sawAnEvent;
+    private @Nullable String emptyFile;
     /** Whether the last line that was taken is joined to the next. The builder then has those joined lines and no others. */
     private boolean joined;
 
@@ -172,6 +173,10 @@ public final class Importer implements AutoCloseable {
         }
         if (position >= held) reachedNewEvents = true;
         return null;
+    }
+
+    public void onEmptyFile(String name) {
+        emptyFile = name;
     }
 
     /** The position of the source's latest event. */
@@ -471,6 +476,9 @@ public final class Importer implements AutoCloseable {
         }
         if (!begun && !sawARecord && expected.isEmpty())
             throw new ImportException("The source is empty. If that is right, say so with --expect " + held + ".");
+        if (emptyFile != null && sourceEnd.isOfAnExport())
+            throw new ImportException(
+                    emptyFile + " is empty, as an export that was killed is. Export it again, or leave it out.");
         if (begun && position < held) {
             throw new ImportException(
                     "The source ends at position %d, but an earlier run took more. If it has lost events, import it into an empty folder."

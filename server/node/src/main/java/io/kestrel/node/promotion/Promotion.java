@@ -91,11 +91,15 @@ public final class Promotion implements AutoCloseable {
      *
      * @param through nothing beyond this position is taken from the archive
      * @param parentDead the operator's word that the old cluster will never serve again
-     * @param rules with which the cluster is to begin. With none, it has the log's.
+     * @param rules with which the cluster is to begin. If null, it has the log's.
      * @param onPosition hears how far the writing has come
      */
     public Outcome run(
-            @Nullable Archive archive, long through, boolean parentDead, List<Rule> rules, LongConsumer onPosition)
+            @Nullable Archive archive,
+            long through,
+            boolean parentDead,
+            @Nullable List<Rule> rules,
+            LongConsumer onPosition)
             throws IOException {
         swap.finishAnyCommitted();
         boolean inspectedAll = inspectTheLog();

@@ -73,9 +73,9 @@ class ArchivePresenceTest {
         var elsewhere =
                 new ArchivePresence(folder, new ArchiveLocation.Folder(folder.resolve("new")), Assertions::fail);
 
-        assertThat(presence.objectionTo(new Succession(new UUID(0, 2), null), empty, 0))
+        assertThat(presence.objectionTo(new ArchiveSuccession(new UUID(0, 2), null), empty, 0))
                 .isNull();
-        assertThat(elsewhere.objectionTo(new Succession(HISTORY, null), empty, 0))
+        assertThat(elsewhere.objectionTo(new ArchiveSuccession(HISTORY, null), empty, 0))
                 .isNull();
     }
 
@@ -86,7 +86,7 @@ class ArchivePresenceTest {
 
         assertThat(objectionToAnArchiveOf(0)).contains("was there, and is gone");
         assertThat(presence.objectionTo(
-                        new Succession(new UUID(0, 2), null), new Fingerprint(0, 0, ChainHead.EMPTY), 0))
+                        new ArchiveSuccession(new UUID(0, 2), null), new Fingerprint(0, 0, ChainHead.EMPTY), 0))
                 .isNull();
 
         assertThat(objectionToAnArchiveOf(5)).isNull();
@@ -96,6 +96,6 @@ class ArchivePresenceTest {
 
     private @Nullable String objectionToAnArchiveOf(long entries) throws IOException {
         return presence.objectionTo(
-                new Succession(HISTORY, null), new Fingerprint(entries, entries, ChainHead.EMPTY), entries);
+                new ArchiveSuccession(HISTORY, null), new Fingerprint(entries, entries, ChainHead.EMPTY), entries);
     }
 }

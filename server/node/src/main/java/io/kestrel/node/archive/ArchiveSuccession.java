@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param lineage null if the history has no ancestor
  */
-record Succession(UUID history, @Nullable Lineage lineage) {
-    private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+record ArchiveSuccession(UUID history, @Nullable Lineage lineage) {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveSuccession.class);
 
     /** Whether only plain vouches lead here from that history. */
     boolean carriesOn(UUID ancestor) {
