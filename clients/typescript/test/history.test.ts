@@ -169,3 +169,13 @@ test("a call that names the history of a stored position is judged on any client
     (await kestrel.append(sale, { condition: { query: [], after }, history: HISTORY })).kind;
   assert.deepEqual([await sell(2), await sell(3)], ["committed", "invalid"]);
 });
+
+test("a client that was given an earlier history takes back its own head", async (t) => {
+  const script = { read: [{ head: 5n, matches: [{}] }], append: [committed] };
+  const { kestrel, status } = await scripted(t, script, { history: HISTORY });
+  Object.assign(status, forked(2n, EVERYONE));
+  const { head } = await kestrel.read([]);
+  const { kind } = await kestrel.append(sale, { condition: { query: [], after: head } });
+  if (kind === "invalid") t.todo("expected failure: a number cannot say which history it is of");
+  else assert.equal(kind, "committed");
+});

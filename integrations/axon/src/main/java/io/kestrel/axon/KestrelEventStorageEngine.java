@@ -43,9 +43,16 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     private final Context.ResourceKey<Transaction> open = Context.ResourceKey.withLabel("kestrelTransaction");
     private final AsyncClient client;
     private final Translation translation;
+    private final Query readable;
 
     /** @param converter turns payloads into bytes. They come back as bytes, for Axon to convert as handlers need. */
     public KestrelEventStorageEngine(KestrelClient client, EventConverter converter) {
+        this(client, converter, Query.ALL);
+    }
+
+    /** @param readable for a client whose token reads only some types: those that its processors stream. {@link #tokenAt} searches them. */
+    public KestrelEventStorageEngine(KestrelClient client, EventConverter converter, Query readable) {
+        this.readable = readable;
         this.client = client.async();
         this.translation = new Translation(converter, client);
     }
@@ -144,17 +151,19 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
                         HANDLERS);
     }
 
-    /** A binary search. Every event through {@code low} is earlier than the moment, and none after {@code high} is. */
+    /** A binary search. Every readable event through {@code low} is earlier than the moment, and none after {@code high} is. */
     private CompletableFuture<Position> lastBefore(Instant moment, long low, long high) {
         if (low >= high) return CompletableFuture.completedFuture(Position.of(high));
         long middle = low + (high - low) / 2;
-        Read next = Read.of(Selection.events(Query.ALL)
+        Read next = Read.of(Selection.events(readable)
                         .after(translation.ownPosition(middle))
                         .limit(1))
                 .with(Consistency.atLeast(translation.ownPosition(high)));
         return client.read(next).thenCompose(result -> {
-            StoredEvent event = result.first().events().getFirst();
-            return event.timestamp().isBefore(moment)
+            StoredEvent event = result.first().events().stream().findFirst().orElse(null);
+            return event != null
+                            && event.position().value() <= high
+                            && event.timestamp().isBefore(moment)
                     ? lastBefore(moment, event.position().value(), high)
                     : lastBefore(moment, low, middle);
         });

@@ -90,7 +90,7 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
         return new Translation(converter(), client);
     }
 
-    private static DelegatingEventConverter converter() {
+    static DelegatingEventConverter converter() {
         return new DelegatingEventConverter(new ChainingContentTypeConverter());
     }
 

@@ -4,6 +4,7 @@ import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -279,6 +281,45 @@ abstract class ViewTransactionBehaviour extends ViewFixture {
             assertThat(rows()).containsExactly("A:1");
             assertThat(view.status().problem()).contains(Tables.FENCE_REFUSAL);
         }
+    }
+
+    @Test
+    void aDeleteMayCascadeFromATableOfTheViewWhileTwoVersionsRun() throws Exception {
+        assertThat(carriesOnAfterADeleteFrom("{fans}")).isTrue();
+    }
+
+    @Test
+    void orFromOneOfTheApplication() throws Exception {
+        database.execute("CREATE TABLE members (fan VARCHAR PRIMARY KEY)");
+        assumeTrue(
+                carriesOnAfterADeleteFrom("members"),
+                "expected failure: a view stops if its delete cascades into another version's table");
+    }
+
+    private boolean carriesOnAfterADeleteFrom(String parent) throws Exception {
+        IntFunction<RunningView> version = number -> start(View.named("seats", Query.ofTypes(type))
+                .version(number)
+                .switchOverManually()
+                .onFailure(QUICK_STOP)
+                .table("fans", "fan VARCHAR PRIMARY KEY")
+                .table("seats", "fan VARCHAR REFERENCES " + parent + " ON DELETE CASCADE")
+                .onEvent((event, sql) -> {
+                    sql.update("INSERT INTO " + parent + " VALUES ('ada') ON CONFLICT DO NOTHING");
+                    sql.update(
+                            data(event).equals("left")
+                                    ? "DELETE FROM " + parent
+                                    : "INSERT INTO {seats} VALUES ('ada')");
+                }));
+        Position sold = append("A:sold");
+        RunningView first = version.apply(1);
+        for (RunningView each : List.of(first, version.apply(2)))
+            assertThat(each.await(sold, TestCluster.PATIENCE)).isTrue();
+
+        Position left = append("A:left");
+        eventually()
+                .until(() -> first.status().state() == State.STOPPED
+                        || !left.isAfter(first.status().position()));
+        return first.status().state() != State.STOPPED;
     }
 
     @Test
