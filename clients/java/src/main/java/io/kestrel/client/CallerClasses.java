@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.decision.Decider;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
 import io.kestrel.client.decision.Facts;
@@ -75,6 +76,8 @@ final class CallerClasses {
                 Subscription.class,
                 Traces.class,
                 Unary.class,
+                Decider.class,
+                DecisionCalls.class,
                 Decision.class,
                 Fact.class,
                 Facts.class,
