@@ -193,11 +193,12 @@ class ModellingGuideTest extends RealProcessTest {
         Hold adas = hold("ada", "A1");
         sendTwice(client, adas.take(LONG));
         Booking toPay = book(office, "bo", "A2");
-        // The last commit before the power cut, which the disks may not prove.
+        List<LocalNode> left = cluster.allBut(cluster.leader());
+        left.getFirst().kill();
+        // The last commit before the power cut, of which the one follower that has it is killed before it hears.
         Booking toRelease = book(office, "cy", "A3");
 
-        List<LocalNode> left = cluster.allBut(cluster.leader());
-        left.forEach(LocalNode::kill);
+        left.getLast().kill();
         cluster.voters().forEach(LocalNode::kill);
         left.forEach(LocalNode::loseSeal);
         left.forEach(LocalNode::start);
