@@ -49,5 +49,8 @@ Each of their conditional appends takes a fresh read. Not timed.
 **Only this release's forks.** At first an upgrade would have stopped such callers on any cluster that was ever restored. New histories now get a UUID of version 8, and only those are guarded
 (`LostPositionsTest`). A field in the fork would have changed three formats. Growth loses nothing, but it is a backup and a restore, and no backup knows that it was the last. Its runbook has the option.
 
+**Two holes,** found by an independent check of the fix. The guard remembered the ancestors by the history's id, so an append during `init`, which saves the id first, switched it off until a restart.
+It remembers nothing now. And `explain` skipped it. `UnpinnedAppendsTest` and `BarePositionTest` have them.
+
 **What remains.** A false vouch, by the proof. Reads with no history, where the rule would refuse every second page. And a stored number that is given to a new Java, Python or TypeScript client
 with no `history`: that client pins the present one.

@@ -3,6 +3,7 @@ package io.kestrel.gateway;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Amounts;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -13,6 +14,7 @@ import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
+import io.kestrel.model.LostPositions;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Member;
 import io.kestrel.model.Newest;
@@ -77,7 +79,8 @@ public final class MemoryStore implements EventStore, Administration {
     static final int PAGE_EVENTS = 3;
     static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);
 
-    final UUID history = UUID.randomUUID();
+    final UUID history = LostPositions.newHistory();
+    volatile List<Ancestor> ancestors = List.of();
     final AtomicInteger openSubscriptions = new AtomicInteger();
     final List<Predicate<Delivery>> shortcuts = new CopyOnWriteArrayList<>();
     final AtomicInteger subscriptionsOpened = new AtomicInteger();
@@ -309,6 +312,11 @@ public final class MemoryStore implements EventStore, Administration {
                 details);
         afterStatus.run();
         return status;
+    }
+
+    @Override
+    public List<Ancestor> ancestors() {
+        return ancestors;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
@@ -123,6 +124,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     @Override
     public PingResponse ping() {
         return current.get().ping();
+    }
+
+    @Override
+    public List<Ancestor> ancestors() {
+        return current.get().ancestors();
     }
 
     @Override

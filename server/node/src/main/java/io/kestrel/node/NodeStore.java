@@ -1,7 +1,9 @@
 package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
@@ -148,6 +150,11 @@ record NodeStore(
     @Override
     public PingResponse ping() {
         return report.ping();
+    }
+
+    @Override
+    public List<Ancestor> ancestors() {
+        return consensus.lineage() instanceof Lineage lineage ? lineage.ancestors() : List.of();
     }
 
     @Override

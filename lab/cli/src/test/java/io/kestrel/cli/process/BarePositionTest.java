@@ -88,6 +88,10 @@ class BarePositionTest extends RealProcessTest {
         committed(at(node).settle(sale("A1", "ann")));
 
         assertThat(sell()).isEqualTo(422);
+        assertThat(node.http()
+                        .post("/v1/explain?timeoutMillis=60000", SALE_AFTER_TWO)
+                        .code())
+                .isEqualTo(422);
         Append overGrpc = Append.of(Event.of("SeatSold", "seat:A1"))
                 .onlyIf(Clause.noneAfter(Query.tagged("seat:A1"), Position.of(2)));
         assertThat(at(node).settle(overGrpc).toString()).contains("OTHER_HISTORY", "--forget-history " + lost);

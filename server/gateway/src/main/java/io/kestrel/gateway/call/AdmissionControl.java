@@ -72,7 +72,7 @@ public final class AdmissionControl {
 
     private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
     final TracedResend resends = new TracedResend();
-    private final UnpinnedAppends unpinned;
+    final UnpinnedAppends unpinned;
     private final PagePool pages;
     private final ContactCheck contact;
     private final AtomicLong clients = new AtomicLong();

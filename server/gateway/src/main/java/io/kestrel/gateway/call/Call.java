@@ -184,6 +184,13 @@ public final class Call {
         if (pinned != null) isPinned = true;
     }
 
+    /** Blocks, and throws what the append would be answered if its {@code after} may have been lost. */
+    public void requireNoLostPosition(Append append) {
+        if (!isPinned
+                && admission.unpinned.check(FlatGroup.of(Group.of(append)), permit, caller)
+                        instanceof CompletableFuture<Void> passed) passed.join();
+    }
+
     public NodeStatus status() {
         return StatusFilter.shownTo(permit, admission.store().status());
     }

@@ -56,6 +56,7 @@ final class Explainer {
         DryRun run = call.dryRun(append, receipt != null && receipt.holds());
         var explainer = new Explainer(append, call, run.key().head());
         if (!(run.answer() instanceof AppendResult answer)) throw explainer.beyondHead();
+        call.requireNoLostPosition(append);
         List<BalanceCheck> balances = new ArrayList<>(explainer.limits());
         balances.addAll(explainer.rules(run.rules()));
         DeadlineCheck deadline = append.extras().notAfter() instanceof Instant notAfter

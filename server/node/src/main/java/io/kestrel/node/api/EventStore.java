@@ -1,5 +1,6 @@
 package io.kestrel.node.api;
 
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -104,6 +105,9 @@ public interface EventStore {
     /** Cheap enough to ask for every request. Null until the cluster is founded. */
     @Nullable
     UUID history();
+
+    /** A node gives them cheaply, without their terms. It may learn of them later than of the history. */
+    List<Ancestor> ancestors();
 
     /** Cheap enough to ask for every request. Null while no leader is known. One that hands over names its successor. */
     @Nullable
