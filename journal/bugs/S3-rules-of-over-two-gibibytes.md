@@ -31,5 +31,16 @@ a real index from one value to two parts and back to no rule, and checks and reo
 
 - Going back to an earlier release costs a rebuild of the index, once the rules have had over 64 MiB. Such a release
   also refuses a copy of that index.
-- A node still keeps all rules in memory, beside the heap, and a flush after any change writes them all. It now also
-  reads the old parts, to count them.
+- A flush after any change writes all rules. It now also reads the old parts, to count them.
+
+## They needed as much memory (CRASH3)
+
+New rules are limited to 32 MiB in all, but a log of `d09e3105` may hold gigabytes, and a node kept them all beside its
+heap. Beyond 64 MiB they now lie in nameless files in the data folder, with a checksum each (`RuleSpill`). The index's
+parts have 512 KiB, since a scan or a merge holds one of each table.
+
+A small replica followed 625 MiB of rules with a peak of 233 MiB. `SmallReplicaTest.oneFollowsMoreRulesThanItHasMemory` has
+half as many. It was not run without the fix, and nobody ran gigabytes.
+
+A spilled rule costs a read of a file each time that it is asked for. On a full disk the rules stay in memory. An index that
+`d09e3105` wrote keeps its parts of 64 MiB until the rules change, and a scan holds one for each table that has them.

@@ -1,6 +1,6 @@
 # A message could be dealt again after its acknowledgement
 
-**Found by** reading `StateLoader.goOnWithPass`.
+**Found by** reading `StateLoader.goOnWithPass`. An independent check of consumers then saw one sale get two tickets.
 
 **How it showed.** In the simulation, under a leader with no room for all deferrals, an acknowledged message was dealt again.
 

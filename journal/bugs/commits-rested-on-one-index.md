@@ -104,21 +104,21 @@ checks. That needs no second node, so it covers sole voters and replicas too.
 
 | Where | Check | After a flip |
 |---|---|---|
-| A memtable's slots, lists, postings and key ranges | A bit of parity in each word | The index is rebuilt or copied |
+| A memtable's slots, lists, postings, key ranges, amounts and running counts | A bit of parity in each word | The index is rebuilt or copied |
 | Its names | One that has the wanted hash and other bytes is hashed again | The same |
 | Cached summaries, tails and blocks; resident and cached pages of summaries | A checksum | The file is read |
 | Resident filters of summaries | A line's parity, if just one bit rules a name out | The name is looked up |
 | The window's chains | Parity, and a checksum for each name | The leader stops |
 
-`FlippedMemoryTest` and `FlippedWindowTest` flip bits in each of those arrays. All 18 cases were run without the fix, and
-17 failed. A memtable now ends at two million events, not four, and a look-up in a page of summaries sums its 4 KiB.
+`FlippedMemoryTest` and `FlippedWindowTest` flip bits in each of those arrays. All 20 cases were run without the fix, and
+19 failed. A memtable now ends at two million events, not four, and a look-up in a page of summaries sums its 4 KiB.
 
 ## What stays open
 
-- **Some memory still answers unchecked:** amounts in memtables and in the window, the running counts of hot tags, closed
+- **Some memory still answers unchecked:** the window's postings of hot tags, recently closed
   keys, rows and rules, a run's list of partitions, single fields, references, and requests under way. Two flips in one
   word pass its parity. A read that this misleads can still have a seat sold twice.
-  `FlippedMemoryTest.norForWhatHasNoChecksum` is expected to fail.
+  `FlippedMemoryTest.norIfItIsInASingleField` is expected to fail.
 - That a merge has left out a stretch between or after its tables is known only as it ends, a moment after RocksDB has
   installed it.
 - A program that rewrites a file with right checksums, and sets its time back, is found only by the audit.

@@ -51,4 +51,4 @@ against a plain scan. `ManyBalancesTest` sells the most tags under three rules, 
   hand over by itself.
 - Rivals on over about 130,000 balances kept it waiting, [until it could reserve its tags](costly-work-never-catches-the-window.md).
 - The later members of a group keep all their balances, so such a group can still be refused for its size.
-- A log with gigabytes of rules still needs that much memory.
+- A log with gigabytes of rules needed that much memory, [until they were spilled](S3-rules-of-over-two-gibibytes.md).

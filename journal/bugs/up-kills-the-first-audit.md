@@ -37,3 +37,14 @@ index that stores no digest is held against the whole log afterwards, and a rest
 
 By reading, `up` also goes on waiting for a node that follows the log but never gets ready, for as long as clients append.
 That was left so. It looks like a node that catches up under load, and to give up would kill a cluster that serves.
+
+## Why it cannot serve meanwhile
+
+The question came up again once [the index of `d09e3105` needed that audit too](commits-rested-on-one-index.md). Every append
+asks whether its key is absent, and most reads whether a tag is. The only witnesses are the log, and a digest that is a sum
+over the whole index. If the node has left any batch and any entry unread, then a log whose batch has that key, and an index
+whose entry was changed to hide it, look the same to it as sound ones. So no right answer exists before one of the two has
+been read whole. To call the node ready and let every call wait would pass the test, and mislead a rolling upgrade.
+
+The audit was made shorter instead. It proves each table in one pass, as the check of a copy does, and looks up only one
+entry in a thousand.

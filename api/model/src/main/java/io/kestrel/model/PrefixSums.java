@@ -12,7 +12,7 @@ public final class PrefixSums {
     /** The most that an amount takes, since the array doubles. */
     public static final int AMOUNT_BYTES = 2 * ROW * Long.BYTES;
 
-    /** Each has the sum through its position. A reader takes {@link #size} first. */
+    /** Each has the sum through its position, and after the position a bit that makes its parity even. A reader takes {@link #size} first. */
     private volatile long[] rows = new long[ROW];
 
     private volatile int size;
@@ -22,7 +22,7 @@ public final class PrefixSums {
         Int128 sum = ofFirst(count).plus(Int128.of(amount));
         if (ROW * count == rows.length) rows = Arrays.copyOf(rows, 2 * ROW * count);
         long[] all = rows;
-        all[ROW * count + POSITION] = position;
+        all[ROW * count + POSITION] = (position << 1) | (Long.bitCount((position << 1) ^ sum.high() ^ sum.low()) & 1);
         all[ROW * count + HIGH] = sum.high();
         all[ROW * count + LOW] = sum.low();
         size = count + 1;
@@ -39,7 +39,17 @@ public final class PrefixSums {
 
     private Int128 ofFirst(int count) {
         long[] all = rows;
+        if (count > 0) positionIn(all, count - 1);
         return count == 0 ? Int128.ZERO : new Int128(all[ROW * (count - 1) + HIGH], all[ROW * (count - 1) + LOW]);
+    }
+
+    /** @throws IllegalStateException if a bit of that row has flipped */
+    private static long positionIn(long[] all, int row) {
+        long stored = all[ROW * row + POSITION];
+        Invariants.check(
+                (Long.bitCount(stored ^ all[ROW * row + HIGH] ^ all[ROW * row + LOW]) & 1) == 0,
+                "a bit has flipped in a sum of amounts. Check this machine's memory");
+        return stored >> 1;
     }
 
     private int countThrough(long position) {
@@ -48,7 +58,7 @@ public final class PrefixSums {
         long[] all = rows;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (all[ROW * middle + POSITION] <= position) low = middle + 1;
+            if (positionIn(all, middle) <= position) low = middle + 1;
             else high = middle;
         }
         return low;

@@ -30,12 +30,12 @@ public final class ContentScan implements AutoCloseable {
     private final ChainHead head;
     private final OptionalLong storedDigest;
     private final ContentCheck contents;
-    private final LookUpCheck lookUps;
     private final LongPredicate isTheLogsFault;
     /** Every flush and every step of a sweep changes it. A merge changes no entry. */
     private final long stateOfFiles;
 
     private Consumer<byte[]> onName = _ -> {};
+    private LookUpCheck lookUps;
     private long bytesRead;
     /** Null once all has been read. */
     private byte @Nullable [] nextKey = {};
@@ -80,6 +80,11 @@ public final class ContentScan implements AutoCloseable {
     /** Before the first step. The visitor is shown the name of each entry, and may throw {@link DamagedIndexException}. */
     void showNamesTo(Consumer<byte[]> visitor) {
         onName = visitor;
+    }
+
+    /** Between two steps, once all of {@link IndexStore#tableProofs} have held. It spares nearly all look-ups. */
+    public void takeTablesAsProved() {
+        lookUps = new LookUpCheck(database, true);
     }
 
     /** Where the files ended. */

@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.TagSummary;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
+import io.kestrel.model.PrefixSums;
 import io.kestrel.model.Query;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FlippedMemoryTest {
     private static final IndexOptions OPTIONS =
             IndexOptions.TINY.withMemoryBytes(256 << 10).withFlushAge(Duration.ofDays(1));
-    private static final int SEATS = 40;
+    private static final int SEATS = 70;
 
     private final History history = new History(ChainHead.EMPTY);
     private final SplittableRandom random = new SplittableRandom(1);
@@ -65,6 +69,8 @@ class FlippedMemoryTest {
                 "PostingLists.lists",
                 "PostingLists.pool",
                 "Memtable.keyRanges",
+                "PrefixSums.rows",
+                "TypeCounts.counts",
                 "Shard.ring",
                 "RunPartition.filter",
                 "RunPartition.fences",
@@ -77,12 +83,19 @@ class FlippedMemoryTest {
         assertThat(wrongAnswersAfterFlipsIn(field)).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = "PrefixSums.rows")
-    void norForWhatHasNoChecksum(String field) throws ReflectiveOperationException {
+    /** Expected to fail. */
+    @Test
+    void norIfItIsInASingleField() throws ReflectiveOperationException {
+        index = open(OPTIONS);
+        sell("Sold");
+        List<Object> right = answers();
+        Field size = PrefixSums.class.getDeclaredField("size");
+        size.setAccessible(true);
+        for (Object amounts : valuesOf("OfTag.amounts").subList(0, 1)) size.setInt(amounts, size.getInt(amounts) ^ 1);
+
         assumeTrue(
-                wrongAnswersAfterFlipsIn(field) == 0,
-                "expected failure: a bit that flips in a memtable's amounts, or in a small field, misleads reads");
+                answers().equals(right),
+                "expected failure: a bit that flips outside the index's arrays misleads reads");
     }
 
     private int wrongAnswersAfterFlipsIn(String field) throws ReflectiveOperationException {
@@ -130,6 +143,9 @@ class FlippedMemoryTest {
             answers.add(view.sum(tag, List.of(), 0, Long.MAX_VALUE));
             answers.add(String.valueOf(view.lookUp("Sold" + seat)));
         }
+        var show = new TagSummary();
+        view.summarize("show".getBytes(StandardCharsets.UTF_8), 0, 4, show);
+        for (int row = 0; row < show.size(); row++) answers.add(show.count(row));
         return answers;
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.index.rocks.IndexFolder;
+import io.kestrel.log.batch.RuleSpill;
 import io.kestrel.log.io.PrivateFolder;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class FolderLock implements AutoCloseable {
                 }
             }
             recordOwner(file);
+            RuleSpill.into(folder);
             return new FolderLock(file);
         } catch (IOException | UncheckedIOException failure) {
             throw new StartupException(

@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Small read replicas under a larger voter, whose log holds the most that it may. */
@@ -94,6 +96,31 @@ class SmallReplicaTest extends RealProcessTest {
         assertThat(replica.http().send("GET", "/v1/rules?limit=1", "").body()).contains("a-wide-0");
         assertThat(replica.http().send("GET", "/v1/rules/promo-99999", "").body())
                 .contains("promo:99999");
+    }
+
+    /** The previous release had no limit on their size in all. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void oneFollowsMoreRulesThanItHasMemory() throws IOException {
+        String[] longTypes = IntStream.range(0, Limits.RULE_TYPES)
+                .mapToObj("%01024d"::formatted)
+                .toArray(String[]::new);
+        startAfter(1, log -> {
+            for (int first = 0; first < 5_000; first += 10) {
+                List<ControlRecord> rules = IntStream.range(first, first + 10)
+                        .<ControlRecord>mapToObj(number -> new ControlRecord.RuleAdded(
+                                Rule.onTag("wide-" + number, "wide:" + number, 100, longTypes)))
+                        .toList();
+                LargestEntries.write(log, List.of(), rules);
+            }
+        });
+        assertAllFollow();
+
+        LocalNode replica = cluster.replicas().getFirst();
+        assertThat(replica.http().send("GET", "/v1/rules/wide-4999", "").body()).contains("wide:4999");
+        String peak = Files.readString(Path.of("/proc/" + replica.pid() + "/status"))
+                .replaceAll("(?s).*VmHWM:\\s*(\\d+).*", "$1");
+        assertThat(Long.parseLong(peak) >> 10).as("MiB, beside 312 of rules").isLessThan(400);
     }
 
     private static Path largestSegmentOf(LocalNode node) throws IOException {

@@ -24,8 +24,8 @@ public final class ControlValues {
     /** It sorts just after the checkpoint, and before all keys of appends. */
     private static final byte[] RULES_KEY = {Name.CHECKPOINT, 1};
 
-    /** No value can have over 2 GiB, and RocksDB holds each whole. */
-    private static final long PART_BYTES = 64 << 20;
+    /** RocksDB holds a value whole, and a scan or a merge one of each file. */
+    private static final long PART_BYTES = 512 << 10;
 
     /**
      * The size of the files' blocks. RocksDB adds an entry of any size to a block that is not yet full, and a look-up unpacks

@@ -2,6 +2,7 @@ package io.kestrel.index.memtable;
 
 import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.encoding.ArrayGrowth;
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.encoding.PostingRun;
 import io.kestrel.index.encoding.TypeSums;
 import io.kestrel.model.PrefixSums;
@@ -20,9 +21,13 @@ final class AmountLists {
         long amountAt(long position, int typeCode) {
             OfTag list = this;
             while (list != null && list.code != typeCode) list = list.next;
-            return list == null || list.amounts.count(position - 1, position) == 0
-                    ? PostingRun.NO_AMOUNT
-                    : list.amounts.sum(position - 1, position).low();
+            try {
+                return list == null || list.amounts.count(position - 1, position) == 0
+                        ? PostingRun.NO_AMOUNT
+                        : list.amounts.sum(position - 1, position).low();
+            } catch (IllegalStateException _) {
+                throw Parity.flipped();
+            }
         }
     }
 
@@ -52,10 +57,14 @@ final class AmountLists {
 
     TypeSums sums(int number, long after, long through) {
         TypeSums sums = TypeSums.NONE;
-        for (OfTag list = of(number); list != null; list = list.next)
-            sums = sums.plus(
-                    list.code, new AmountSum(list.amounts.count(after, through), list.amounts.sum(after, through)));
-        return sums;
+        try {
+            for (OfTag list = of(number); list != null; list = list.next)
+                sums = sums.plus(
+                        list.code, new AmountSum(list.amounts.count(after, through), list.amounts.sum(after, through)));
+            return sums;
+        } catch (IllegalStateException _) {
+            throw Parity.flipped();
+        }
     }
 
     long heapBytes() {

@@ -1,5 +1,6 @@
 package io.kestrel.index.memtable;
 
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeCounts;
 import java.util.Arrays;
@@ -18,7 +19,16 @@ final class ListCounts {
 
     /** The counts of a list's first {@code size} postings. */
     private record Mark(
-            int size, TypeCounts counts, @Nullable Mark previous) {
+            int size, TypeCounts counts, @Nullable Mark previous, long checksum) {
+        Mark(int size, TypeCounts counts, @Nullable Mark previous) {
+            this(size, counts, previous, size + counts.digest());
+        }
+
+        TypeCounts checkedCounts() {
+            if (checksum != size + counts.digest()) throw Parity.flipped();
+            return counts;
+        }
+
         int next() {
             return size + Math.max(LEAST_STRIDE, STRIDE_PER_TYPE * counts.size());
         }
@@ -37,13 +47,13 @@ final class ListCounts {
             if (page[number % PAGE_LISTS] instanceof Mark last) mark = last;
             while (mark.next() <= size) {
                 var counts = new TypeCounts();
-                counts.add(mark.counts);
+                counts.add(mark.checkedCounts());
                 walk(counts, pool, start + mark.size, start + mark.next(), after, Long.MAX_VALUE);
                 mark = new Mark(mark.next(), counts, mark);
                 page[number % PAGE_LISTS] = mark;
             }
             while (mark.counts.newest() > through && mark.previous instanceof Mark earlier) mark = earlier;
-            into.add(mark.counts);
+            into.add(mark.checkedCounts());
         }
         walk(into, pool, start + mark.size, start + size, after, through);
     }

@@ -1,5 +1,6 @@
 package io.kestrel.index.memtable;
 
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.encoding.TypeCodes;
 import java.util.Arrays;
 import java.util.Map;
@@ -14,7 +15,7 @@ final class RunningCounts {
     private static final int MAX_LISTS = 1024;
     private static final int[] NO_MARKS = {0};
 
-    /** For a list and a type: how many such postings precede each multiple of the stride. */
+    /** For a list and a type: how many such postings precede each multiple of the stride, above a bit of {@link Parity}. */
     private final Map<Long, int[]> marks = new ConcurrentHashMap<>();
 
     int count(int listNumber, MemtableRun run, int code, int from, int to) {
@@ -24,7 +25,11 @@ final class RunningCounts {
     }
 
     private static int before(int[] known, MemtableRun run, int code, int index) {
-        return known[index / STRIDE] + run.countOfType(code, index / STRIDE * STRIDE, index);
+        return countIn(known[index / STRIDE]) + run.countOfType(code, index / STRIDE * STRIDE, index);
+    }
+
+    private static int countIn(int mark) {
+        return (int) Parity.checked(mark) >> 1;
     }
 
     private int[] marksThrough(long key, MemtableRun run, int code, int lastMark) {
@@ -32,7 +37,8 @@ final class RunningCounts {
         if (known.length > lastMark) return known;
         int[] longer = Arrays.copyOf(known, lastMark + 1);
         for (int mark = known.length; mark <= lastMark; mark++) {
-            longer[mark] = longer[mark - 1] + run.countOfType(code, (mark - 1) * STRIDE, mark * STRIDE);
+            long count = (long) countIn(longer[mark - 1]) + run.countOfType(code, (mark - 1) * STRIDE, mark * STRIDE);
+            longer[mark] = (int) Parity.evened(count << 1, 0);
         }
         if (marks.size() >= MAX_LISTS) marks.clear();
         marks.put(key, longer);

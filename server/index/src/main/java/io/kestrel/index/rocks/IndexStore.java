@@ -9,6 +9,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -127,6 +128,11 @@ public interface IndexStore extends AutoCloseable {
     }
 
     Snapshot snapshot();
+
+    /** Each reads one of the present tables, and says whether its {@link TableProof} holds. Later tables are proved as they are made. */
+    default List<BooleanSupplier> tableProofs() {
+        return List.of();
+    }
 
     /** Removes the new files that were never ingested. Call it before writing more. */
     void discardNewFiles();

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.LiveFileMetaData;
@@ -294,6 +295,15 @@ public final class RocksStore implements IndexStore {
                 release(iterator);
             }
         };
+    }
+
+    @Override
+    public List<BooleanSupplier> tableProofs() {
+        return call(RocksDB::getLiveFilesMetaData).stream()
+                .<BooleanSupplier>map(
+                        table -> () -> TableProof.of(folder, table, () -> {}).holds()
+                                || Files.notExists(Path.of(folder.toString(), table.fileName())))
+                .toList();
     }
 
     private void release(RocksIterator iterator) {

@@ -1,5 +1,6 @@
 package io.kestrel.log.batch;
 
+import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -9,11 +10,21 @@ import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Encoded rules outside the heap. Its memory is freed once none of them is referred to. */
+/** Encoded rules outside the heap. They are in memory, which is freed once none of them is referred to, or else in a {@link RuleSpill}. */
 final class RuleChunk {
     private static final Cleaner CLEANER = Cleaner.create();
+
+    /** For all chunks together. It holds the most rules that can be set now, for the index and for its audit. */
+    private static final long MOST_BYTES_IN_MEMORY = 2L * Limits.ALL_RULES_BYTES;
+
+    private static final AtomicLong BYTES_IN_MEMORY = new AtomicLong();
+
+    private interface Place {
+        byte[] read(int offset, int length);
+    }
 
     /** One rule: where it lies, and the hash of its tag. */
     static final class Slot {
@@ -58,42 +69,56 @@ final class RuleChunk {
         }
 
         String name() {
-            return ControlCodec.nameOfRule(chunk.bytesOf(offset, Math.min(length, ControlCodec.RULE_NAME_END)));
+            return ControlCodec.nameOfRule(
+                    chunk.bytesOf(offset, chunk.isSpilled ? length : Math.min(length, ControlCodec.RULE_NAME_END)));
         }
     }
 
-    private final MemorySegment memory;
+    private final Place place;
+    private final boolean isSpilled;
+    private final long sizeBytes;
+
+    private RuleChunk(List<byte[]> rules) {
+        sizeBytes = rules.stream().mapToLong(bytes -> bytes.length).sum();
+        RuleSpill spill = BYTES_IN_MEMORY.get() + sizeBytes > MOST_BYTES_IN_MEMORY ? RuleSpill.of(rules) : null;
+        isSpilled = spill != null;
+        place = spill != null ? spill::read : inMemory(rules, sizeBytes);
+    }
 
     /** An automatic arena would count against the limit of direct memory, which the connections need. */
-    private RuleChunk(long bytes) {
+    private Place inMemory(List<byte[]> rules, long bytes) {
         Arena arena = Arena.ofShared();
-        memory = arena.allocate(bytes);
-        CLEANER.register(this, arena::close);
+        MemorySegment memory = arena.allocate(bytes);
+        BYTES_IN_MEMORY.addAndGet(bytes);
+        CLEANER.register(this, () -> {
+            arena.close();
+            BYTES_IN_MEMORY.addAndGet(-bytes);
+        });
+        rules.forEach(memory.asByteBuffer()::put);
+        return (offset, length) -> memory.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
     }
 
     /** Puts them all into a new chunk. */
     static List<Slot> pack(List<Rule> rules) {
         List<byte[]> encoded = rules.stream().map(ControlCodec::encodeRule).toList();
-        var chunk =
-                new RuleChunk(encoded.stream().mapToLong(bytes -> bytes.length).sum());
+        var chunk = new RuleChunk(encoded);
         List<Slot> slots = new ArrayList<>(rules.size());
         int offset = 0;
         for (byte[] bytes : encoded) {
-            MemorySegment.copy(bytes, 0, chunk.memory, ValueLayout.JAVA_BYTE, offset, bytes.length);
             slots.add(new Slot(
                     chunk, offset, bytes.length, rules.get(slots.size()).tag().hashCode()));
-            offset += bytes.length;
+            offset += bytes.length + (chunk.isSpilled ? RuleSpill.CHECKSUM_BYTES : 0);
         }
         return slots;
     }
 
     long sizeBytes() {
-        return memory.byteSize();
+        return sizeBytes;
     }
 
     private byte[] bytesOf(int offset, int length) {
         try {
-            return memory.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
+            return place.read(offset, length);
         } finally {
             Reference.reachabilityFence(this);
         }

@@ -10,8 +10,12 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.read.DroppedLogException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,7 @@ final class FirstAudit implements AutoCloseable {
     private final LogDigest digest = new LogDigest();
     private final AtomicLong bytesRead = new AtomicLong();
     private final boolean isDisputed;
+    private final Queue<BooleanSupplier> proofs;
     private ChainHead digested;
     private @Nullable TagAudit summaries;
     private long savedNanos = System.nanoTime();
@@ -46,6 +51,7 @@ final class FirstAudit implements AutoCloseable {
         this.index = index;
         batches = new AppliedBatches(applied, origin);
         digested = origin;
+        proofs = new ArrayDeque<>(isDisputed ? List.of() : index.database().tableProofs());
         contents = index.scanContents();
         try {
             if (contents != null) contents.resume();
@@ -66,6 +72,13 @@ final class FirstAudit implements AutoCloseable {
      * @throws DamagedIndexException if the index is wrong
      */
     boolean step() {
+        if (contents != null && proofs.poll() instanceof BooleanSupplier proof) {
+            if (!proof.getAsBoolean()) proofs.clear();
+            else if (proofs.isEmpty()) contents.takeTablesAsProved();
+            // Whoever waits for it looks for any progress.
+            bytesRead.incrementAndGet();
+            return false;
+        }
         if (contents != null && !contents.isOver()) {
             contents.step();
             bytesRead.set(contents.bytesRead());
