@@ -18,3 +18,5 @@ it does not read. Resending for every token would have made a repeat need a lead
 `KeyReused` has no events.
 
 **Still open.** Axon's `tokenAt` searches by time over all types, and is forbidden under `--read-types`.
+
+**With the fix taken out.** `ScopeLeaksTest`'s case fails when a forbidden read ends the replay. Python and TypeScript were not tried.

@@ -58,3 +58,5 @@ plain appends beside a crowd was not reproduced: it was under 100 ms before and 
 **A crowd timed out in convoys,** as an independent check of them found: of 5,000 buyers, 2,829 were Refused. After a Conflict one read now finds the members that are sure to lose, and they go
 side by side (`TagOrderTest.andItsSureLosers…`, which failed before). A balance can fall, so no read proves a Declined. Those still go one at a time: of 10,000, 8,699 timed out.
 `norDoThoseThatAreDeclined` is expected to fail.
+
+**With the fix taken out.** `TagOrderTest` fails when a call from the loop skips the inbox, or a blocking append has no place.

@@ -12,3 +12,5 @@ database's commit is one of them.
 commit then fails, the events are stored and the handler runs again, as before.
 
 **Test.** `EngineTest.nothingElseInAUnitOfWorkCommitsIfItsEventsAreRefused` failed before.
+
+**With the fix taken out.** The test fails without the step before the commit.

@@ -24,3 +24,5 @@ commit itself fails the unit of work.
 
 `EngineTest`: `aPublicationOutsideAUnitOfWorkEndsWithTheStoresAnswer`,
 `whatASubscribingHandlerAppendsIsStoredWithTheCommandsEvents` and `andWhatItHasReadJoinsTheCondition`.
+
+**With the fix taken out.** Each of the three tests fails without its part: the early store, the live list and the late reads.

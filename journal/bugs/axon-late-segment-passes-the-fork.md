@@ -18,3 +18,5 @@ Equality takes in how far the furthest segment has come. A claim of a segment th
 ## Test
 
 `EngineTest.aProcessorCarriesOnAfterItsParentWasDeclaredDeadUnlessOneOfItsSegmentsSawMore`.
+
+**With the fix taken out.** The test fails when equality leaves out the furthest segment.

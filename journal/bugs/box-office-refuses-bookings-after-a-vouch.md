@@ -22,3 +22,6 @@ own events stand at its positions.
 ## Cost
 
 Two or three more round trips for a step on a booking of an earlier history.
+
+**With the fix taken out.** `bothCheckoutsCarryOnAfterAVouch` passed without the check of an unproved booking, since the followers had heard of the commit by then.
+It now kills one before the booking and the other at once, and failed. That rests on a race, and a run that misses it passes.

@@ -24,3 +24,5 @@ starts up to two threads for a read of events or a consumer's call. Their subscr
 
 **Later.** An independent check (`client-subscription-on-a-slow-link-never-delivers`) showed that TypeScript's timer never doubled, since each new stream's empty first message reset it. Only a later
 message that comes promptly does (`read.test.ts`). And asyncio's unary calls show their headers only with the whole answer, so it too makes the call as a stream of one request.
+
+**With the fix taken out.** The scenario fails in each of the three clients when a moving message is no sign of life.

@@ -27,3 +27,5 @@ A node works the list out from its own log, so no file changes. Its status is no
 
 **Cost.** Two or three bytes an answer. A client whose last position came from a node of the previous release has no proof, and stops if that lies beyond `sharedThrough`.
 Clients of the previous release still take the operator's word.
+
+**With the fix taken out.** `aFalseVouchStopsASubscription…` fails in each of the three clients when it ignores the terms.

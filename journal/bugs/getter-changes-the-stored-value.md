@@ -12,3 +12,5 @@ Other objects are not compared, since a defensive copy without `equals` would be
 **Test.** `WholeOrRefusedTest.aFieldThatItsGetterConvertsIsRefused`.
 
 **Cost.** Each getter is called twice. Not timed.
+
+**With the fix taken out.** The test fails when no getter is compared with its field.

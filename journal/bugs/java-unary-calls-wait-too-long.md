@@ -12,3 +12,5 @@ short: a node that thaws within a second could send the messages before it sees 
 A consumer's `after` is also judged like any stored position, in all three clients, so that one of a lost history is refused.
 
 **Test.** `UnaryCallsTest`. **Cost.** A ping for each 300 ms that such a call waits. Finding a node counts towards an admin call's timeout.
+
+**With the fix taken out.** The tests of a held thread and of a frozen node fail without the backstop and the silence watch.

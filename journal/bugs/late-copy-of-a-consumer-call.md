@@ -30,3 +30,5 @@ calls across a restart.
 A row of about 30 bytes for each such call, kept for good. These calls go one at a time, each after the last is indexed.
 A leader of `d09e3105` ignores the key, and a node of it refuses the gRPC field. The Java client, and so the command, then
 sends the call without one. Python and TypeScript must be upgraded after the nodes.
+
+**With the fix taken out.** All four tests fail when `ChangeQueue` ignores the key.

@@ -12,3 +12,5 @@ Python and TypeScript send each request alone.
 **Test.** `GuardsTest.aNullIsRefusedWhereTheRequestIsMade`. No valid model reaches the second guard.
 
 **Cost.** None.
+
+**With the fix taken out.** The test fails when `Clause` takes a null.

@@ -23,3 +23,5 @@ TypeScript had the same hole: a subclass of `Array` with private fields, and a `
 **Cost.** Such records are refused. Each `File`, `Locale`, `TimeZone`, `URI` or `Currency` is parsed once more. The bytes of accepted records are the same.
 
 **Later.** This rule [refused the lists of JPA, and was narrowed](record-with-a-librarys-list-is-refused.md).
+
+**With the fix taken out.** Both Java tests fail without the checks of own fields and of values that come back. TypeScript's was not tried.

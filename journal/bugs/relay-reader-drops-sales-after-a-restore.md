@@ -23,3 +23,5 @@ repeats would have passed for new sales.
 
 About 50 bytes a record, and readers must use the header. An event between `sharedThrough` and the fork point can appear
 under two histories.
+
+**With the fix taken out.** The test fails when every record names the first history.

@@ -15,3 +15,5 @@ The first version broke traced appends: `Traces` relied on `followedBy` to repla
 **Tests.** `GuardsTest` (four tests) and `DecisionGuardsTest`, which fail without the fix.
 
 **Cost.** Code that moved a deadline later, or replaced a follow-up or a receipt, must make a new append.
+
+**With the fix taken out.** Three tests of `GuardsTest` and two of `DecisionGuardsTest` fail when the last guard wins again.

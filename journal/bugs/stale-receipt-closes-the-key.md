@@ -14,3 +14,5 @@ requires of this one that the request's events are never in the log, as it did b
 **Test.** `DeclinesTest.anEndedReceiptLeavesTheKeyToTheNextAttempt` failed without the fix.
 
 **Cost.** None. A leader of the earlier release still closes the key, until it is upgraded.
+
+**With the fix taken out.** The test fails when a stale receipt closes the key again.

@@ -39,3 +39,5 @@ only once the cluster writes entry format 5 (`HttpReadTest`).
 
 **A plain subscription** takes a stored term in all three clients, and keeps the latest as it runs. That test and each
 client's tests of histories cover it. A checkpoint that was stored without one still has no proof.
+
+**With the fix taken out.** `soDoesOneWhoseLastSale…` and `aTokenCrossesAVouch…` fail when a term proves nothing.

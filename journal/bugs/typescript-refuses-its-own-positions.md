@@ -28,3 +28,5 @@ query out twice is still refused, and must name the history.
 **Later.** An independent check (`typescript-polled-query-lets-a-lost-checkpoint-pass`) polled a count with a view's own query, and its lost checkpoint passed. So only conditions go by the query object.
 
 **In the end** that rule was taken out for conditions too, since a wrong answer is worse than a refusal. The option remains, and a call that does not use it is still refused.
+
+The last test of `history.test.ts` shows that refusal, and is marked as an expected failure.

@@ -32,3 +32,5 @@ a second at a time (`aStartThatChangesTablesKeepsNoReaderBehindALongOne`).
 **Open: a delete that cascades into another version's table stops the view.** Both versions then share a parent of the application's. By argument, admitting the cascade is wrong. A version that
 lags would lose a row which an event that it has yet to apply moves to another parent. One that is ahead would lose the rows of a parent that was made again. A parent that is a table of the view has
 neither problem. `ViewTransactionBehaviour` has both, and `orFromOneOfTheApplication` is expected to fail on PostgreSQL.
+
+**With the fix taken out.** The two tests of other views fail on PostgreSQL when the trigger admits all.

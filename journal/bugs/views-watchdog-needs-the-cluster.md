@@ -8,3 +8,5 @@ renews none. The same held for retries, for lost sessions, and for a view that i
 **Fix.** There is one tick, which always ends what hangs. Only the renewal and the assignment depend on the cluster.
 
 **Test.** `SqliteViewTest.norTheApplicationWhileTheClusterIsDown`.
+
+**With the fix taken out.** The test fails when the tick needs the cluster again.
