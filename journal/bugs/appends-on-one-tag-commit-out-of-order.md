@@ -60,3 +60,6 @@ side by side (`TagOrderTest.andItsSureLosers…`, which failed before). A balanc
 `norDoThoseThatAreDeclined` is expected to fail.
 
 **With the fix taken out.** `TagOrderTest` fails when a call from the loop skips the inbox, or a blocking append has no place.
+
+**Rivals within one burst** still timed out, as another check found, since no read shows a winner that has yet to commit. One that an earlier member would break now stays out of the group, and is
+sent once that has its answer. `norDoRivalsWithinTheBurst` failed before.

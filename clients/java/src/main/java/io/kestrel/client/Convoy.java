@@ -19,7 +19,9 @@ import io.kestrel.protocol.direct.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -42,6 +44,17 @@ final class Convoy {
     private final Route route;
     private final List<AppendCall> calls = new ArrayList<>();
     private final List<Append> members = new ArrayList<>();
+
+    /**
+     * Those that are not sent, since they lose if a member before them commits, each with that member's number. If it does not, neither
+     * does any behind it, so nobody passes them.
+     */
+    private final Map<AppendCall, Integer> rivals = new LinkedHashMap<>();
+
+    /** Members and rivals, in their order. */
+    private final List<AppendCall> all = new ArrayList<>();
+
+    private final Set<String> keys = new HashSet<>();
     private int events;
     private long dataBytes;
 
@@ -52,7 +65,7 @@ final class Convoy {
     /** Returns false if it cannot travel with those before it. */
     boolean add(AppendCall call) {
         Append append = call.loneAppend();
-        if (append == null || call.isDone() || calls.size() == MOST_MEMBERS) return false;
+        if (append == null || call.isDone() || all.size() == MOST_MEMBERS) return false;
         AppendCall first = calls.isEmpty() ? call : calls.get(0);
         int allEvents = events + append.events().size();
         long allBytes = dataBytes
@@ -63,12 +76,24 @@ final class Convoy {
                 || allBytes > MOST_DATA_BYTES
                 || !Objects.equals(call.onlyIn, first.onlyIn)
                 || !Objects.equals(call.madeIn, first.madeIn)
-                || members.stream().anyMatch(member -> member.key().equals(append.key()))) return false;
+                || !keys.add(append.key())) return false;
+        all.add(call);
+        for (int i = 0; i < members.size(); i++) {
+            if (!wouldBreak(members.get(i), append)) continue;
+            rivals.put(call, i);
+            return true;
+        }
         events = allEvents;
         dataBytes = allBytes;
         calls.add(call);
         members.add(append.withNeverSent(false));
         return true;
+    }
+
+    private boolean wouldBreak(Append earlier, Append later) {
+        return later.condition().clauses().stream()
+                .filter(clause -> clause.tolerate() == 0 && clause.after().value() <= route.lastSeen())
+                .anyMatch(clause -> earlier.events().stream().anyMatch(clause.query()::matches));
     }
 
     void start() {
@@ -89,7 +114,7 @@ final class Convoy {
         // An Invalid may be about the group, or another member. The first finds out alone, and the rest go on together.
         if (answers.get(0) instanceof Invalid && calls.get(0).place != null)
             Objects.requireNonNull(calls.get(0).place).alone = true;
-        List<AppendCall> open = new ArrayList<>();
+        List<AppendCall> open = new ArrayList<>(all);
         for (int i = 0; i < calls.size(); i++) {
             AppendCall call = calls.get(i);
             AppendResult answer = answers.get(i);
@@ -97,8 +122,11 @@ final class Convoy {
                     || (answer instanceof Conflict conflict && conflict.cause() instanceof FailedMember));
             call.carrier = null;
             call.countAsSent();
-            if (!call.settle(new Answer.ToAnyCall(isItsOwn ? answer : NOT_JUDGED), call.attempts)) open.add(call);
+            if (call.settle(new Answer.ToAnyCall(isItsOwn ? answer : NOT_JUDGED), call.attempts)) open.remove(call);
         }
+        rivals.forEach((rival, member) -> {
+            if (answers.get(member) instanceof AppendResult.Committed won && !won.duplicate()) rival.leavePlace();
+        });
         if (answers.stream()
                 .anyMatch(answer -> answer instanceof Conflict lost && lost.cause() instanceof BrokenClause))
             setSureLosersFree(open);

@@ -163,6 +163,31 @@ class TagOrderTest {
     }
 
     @Test
+    void norDoRivalsWithinTheBurst() {
+        AsyncClient async = cluster.connectAndSettle().async();
+        var answers = CompletableFuture.supplyAsync(
+                        () -> IntStream.range(0, 1_000)
+                                .mapToObj(i -> async.append(Append.of(Event.of("Sold", "show:7", "seat:" + i / 2))
+                                        .onlyIf(Clause.noneEver(Query.tagged(i == 500 ? "show:7" : "seat:" + i / 2)))))
+                                .toList(),
+                        async.executor())
+                .join()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+
+        for (int i = 0; i < answers.size(); i++) {
+            boolean wins = i == 501 || (i % 2 == 0 && i != 500);
+            assertThat(answers.get(i)).isInstanceOf(wins ? AppendResult.Committed.class : AppendResult.Conflict.class);
+        }
+        assertThat(answers)
+                .filteredOn(AppendResult.Committed.class::isInstance)
+                .map(TagOrderTest::positionOf)
+                .isSorted();
+        assertThat(cluster.received(Wire.Request::hasGroup).size()).isLessThan(200);
+    }
+
+    @Test
     void norDoThoseThatAreDeclined() {
         List<AppendResult> answers =
                 burstWhereThreeInFour(sale -> sale.within(Limit.atMost(0, Query.tagged("show:7"))));
