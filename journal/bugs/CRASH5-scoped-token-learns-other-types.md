@@ -20,8 +20,7 @@ foreign tags must fit in one timeout.
 just as well, so forbidding `abandon` would protect nothing. Keys of each token's own would make a resend unsafe when the
 token is replaced. So a token's line says which keys are its service's, with `--own-keys`, and no other token can be the
 first to use one. A key that has been used stays global. That costs a fresh look-up for another's key, and nothing while
-no keys are reserved. `ScopeLeaksTest.onlyItsOwnersCanUseUpAReservedKeyButAnyTokenCanResend` needs the option, so it was
-not seen to fail.
+no keys are reserved. `ScopeLeaksTest.onlyItsOwnersCanUseUpAReservedKeyButAnyTokenCanResend` fails if the option is ignored.
 
 **The balance of a guessed limit.** A token that guessed the key, tag and bound of another's declined limit saw its balance.
 Keeping the limit's types in the log would not help keys that are closed already. Comparing the stored balance with that of

@@ -12,6 +12,7 @@ keeps the connection for six seconds at most. After ten seconds without its file
 unavailable so that clients move on, and fails `/readyz`.
 
 **Test.** Two tests of `ConnectionOwnerTest`, and `TokenWatchTest.aFileThatStaysUnreadableMayHaveRevokedAnyToken`.
+Each fails with its part of the fix taken out.
 
 **Cost.** A file that is unreadable on every node stops all clients until it is mended. A slow append of a revoked token
 ends as Unknown.

@@ -18,7 +18,8 @@ A check of that fix found that in format 4 a resend with no trace still missed a
 (`umadb-resend-during-an-upgrade-is-stored-twice`). The untraced key is looked up there too.
 
 **Test.** `UmaDbTest.anUnconditionalAppendFromBeforeFormatFourIsKnownUnderAnotherTrace` was an expected failure.
-`onlyOneOfTwoAttemptsNeedHaveATrace` was written with the fix. `RandomTraffic` checks the listing.
+`onlyOneOfTwoAttemptsNeedHaveATrace` was written with the fix. `RandomTraffic` checks the listing. Both tests fail if the key
+has the trace and earlier keys are not compared.
 
 **Cost.** Each such append costs a seek in the index, not measured. It is a fresh read until a minute after the node
 first served one in format 5. Equal events with the same UUIDs, another condition and another trace pass for a resend of

@@ -25,10 +25,13 @@ still runs. If the worker falls silent, the attempt is made again by a worker th
 one counts. One such attempt is out at a time over all consumers, since a process may work for several. To blame at once a message that was
 alone anyway would save a crash, but would park one for a plain kill or a lost answer.
 
-That costs a crashing message one more delivery, at least 15 s later, and one worker pauses for up to twice `ackWithin`.
+That costs a crashing message one more delivery, at least 15 s later, and one worker pauses for up to twice `ackWithin` for each
+message that was running. At first those all came first, and an independent check found other keys stopped meanwhile. Now the two kinds
+alternate (`otherMessagesHaveATurnBetweenLoneAttempts`, seen to fail).
 `WorkerFaultsTest.aCrashParksOnlyTheMessageThatCausedIt` failed for each client without it. `RunningHandlersTest` has five slow crashes.
 
 **What is left.** Whatever is in the process when it dies is handled again, and loses an attempt, though not its last. A message is parked if
 its lone attempt dies too, of a second kill or of another consumer's ordinary message in that process.
 
 **Tests.** `DispatcherTest.aMessageThatKillsItsWorkersIsParkedAlone`, and the two after it.
+`aMessageThatKillsItsWorkerSlowlyIsParkedAlone` fails if a last attempt shares its turn.

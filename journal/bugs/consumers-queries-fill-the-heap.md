@@ -19,7 +19,7 @@ account, and is refused if it does not fit. The limit on a query is unchanged, s
 
 ## Test
 
-`ConsumerMemoryTest.aFolderWithTheLargestQueriesIsServed`, on a folder of `d09e3105`.
+`ConsumerMemoryTest.aFolderWithTheLargestQueriesIsServed`, on a folder of `d09e3105`. It fails if the leader keeps the queries.
 
 ## Cost
 

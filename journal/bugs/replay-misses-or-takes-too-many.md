@@ -22,7 +22,7 @@ A replayed message with over 1,000 keys also waits its turn, since it comes thro
 ## Test
 
 `ConsumerCommitTest.aMessageThatHasJustBeenParkedIsReplayedOrDiscarded`, which depends on a race, and
-`aLongReplayLeavesAMessageThatIsParkedMeanwhile`.
+`aLongReplayLeavesAMessageThatIsParkedMeanwhile`. The first fails without the wait for the index, and the second without the id.
 
 ## Cost
 

@@ -24,7 +24,8 @@ append costs one more fresh look-up.
 ## Test
 
 `UmaDbTest`: `aConditionalSaleHasOneKeyUnderEveryTrace`, `aRetryUnderAnotherTraceIsRecognisedPastAMarker` and
-`aRequestIsAppendedAgainOnlyIfItsEventsHaveNoIdentity`.
+`aRequestIsAppendedAgainOnlyIfItsEventsHaveNoIdentity`. All three fail if the key has the trace, the search is gone and the nil
+UUID counts.
 
 ## Afterwards
 

@@ -45,3 +45,18 @@ gRPC that does not confirm is counted as before.
 Also `ConsumerHandOverTest`, and `check_workers.py` under `WorkersTest`.
 
 **Cost.** One more peer call for each answer with messages, which nobody waits for. Not measured. A node of protocol 4 on either side counts as before.
+
+An answer that takes longer than `ackWithin` would now never count, and two workers could keep ending each other's receipts. So the second
+that an offer is given for its way doubles with each that runs out (`DeliveryTest.anAnswerThatTakesLongerThanAckWithinArrivesInTheEnd`).
+
+**Seen to fail,** with these taken out, several at once:
+
+| Taken out | Fails |
+|---|---|
+| Offers | `DeliveryTest.timeSpentInANodeIsNotTheWorkers`, and two of `ConsumerHandOverTest` |
+| Taking back what was confirmed too late; a stored delay | One of `ConsumerHandOverTest` each |
+| Parking at a lowered limit | `DeliveryTest.aMessageThatHasFailedAsOftenAsALoweredLimitIsParked` |
+| The receive's deadline; the wait at shutdown | One of `ConsumerCallsTest` each |
+| Costly consumers' turns | `DealerTurnTest`, which tests the rule, and not how the dealer times a step |
+| Java's giving back; its fetching none ahead | One of `FetchingAheadTest` each |
+| Python's giving back at Ctrl-C | `check_workers.py`, with threads and with asyncio |

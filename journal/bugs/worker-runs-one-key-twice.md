@@ -41,3 +41,10 @@ takes it for acknowledged, and gives the handler its keys again.
 each, stopped a worker for good. So up to 256 that are passed over give up their places, and Java's `problem()` says when all hang.
 A `concurrency` of 1 stays strict, since such a handler may not be safe to run twice at once.
 `WorkerFaultsTest.handlersThatHangGiveUpTheirPlaces` shows it.
+
+**An independent check of these fixes** found two more things. An append with the receipt ended its handler, so the key's next message
+began elsewhere while it still ran. Now only the worker's `ack` does, which costs each message on a busy key a round trip more
+(`RunningHandlersTest`, seen to fail). And confirmations used up a token's rate, so they are free
+(`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`). By reading, a list that the network has delayed past an election can pass for complete.
+
+**Seen to fail.** `WorkersTest` fails for each client without its busy keys, and `handlersThatHangGiveUpTheirPlaces` without the extra places.

@@ -11,12 +11,13 @@ export class Confirmations {
   readonly #timer: NodeJS.Timeout;
   #lastCall: Promise<unknown> = Promise.resolve();
   #calls = 0;
+  #mayBeAwaited = false;
 
   /** @param send gives the receipts that have ended */
   constructor(private readonly send: (receipts: string[]) => Promise<string[]>) {
     this.#timer = setInterval(() => {
       // The worker's receives report an outage.
-      if (this.#calls === 0) this.#confirmInTurn([]).catch(() => undefined);
+      if (this.#mayBeAwaited && this.#calls === 0) this.#confirmInTurn([]).catch(() => undefined);
     }, INTERVAL_MILLIS).unref();
   }
 
@@ -34,6 +35,7 @@ export class Confirmations {
   }
 
   #confirmInTurn(messages: Message[]): Promise<Message[]> {
+    this.#mayBeAwaited = true;
     this.#calls++;
     const call = this.#lastCall.then(async () => {
       const stale = new Set(await this.send([...this.#held, ...messages.map(({ receipt }) => receipt.token)]));

@@ -115,7 +115,7 @@ export async function work(
         continue;
       }
       const { messages, ...settings } = await poll(room);
-      for (const message of await confirm(messages)) {
+      for (const message of settings.ackWithinMillis > 0 ? await confirm(messages) : messages) {
         const task = handle(message, settings).finally(() => {
           confirmations.forget(message);
           running.delete(task);

@@ -52,6 +52,7 @@ class _Job:
     message: Message
     keys: set[int | str]
     claim_seconds: float
+    needs_confirming: bool
 
 
 class _BusyKeys:
@@ -91,6 +92,7 @@ class _Worker:
         self._name = name
         self._concurrency = min(concurrency, _MOST_MESSAGES - _MOST_PASSED_OVER)
         self._held: set[Receipt] = set()
+        self._may_be_awaited = False
         self._handled: list[Receipt] = []
         self._busy = _BusyKeys()
         self._interrupted = False
@@ -113,10 +115,16 @@ class _Worker:
             yield from self._give_back(received.messages, 0)
             return []
         claim = max(_LEAST_CLAIM_SECONDS, 2 * (received.ack_within or _DEFAULT_ACK_WITHIN_SECONDS))
-        return [_Job(message, _keys_of(message, received.order_by), claim) for message in received.messages]
+        return [
+            _Job(message, _keys_of(message, received.order_by), claim, received.needs_confirming)
+            for message in received.messages
+        ]
 
     def _confirm(self, jobs: list[_Job]) -> Steps[list[_Job]]:
         """Tells the leader all that this worker is at, and returns the new jobs that may begin. One call at a time."""
+        if not (jobs[0].needs_confirming if jobs else self._may_be_awaited):
+            return jobs
+        self._may_be_awaited = True
         new = {job.message.receipt for job in jobs}
         try:
             stale = yield from self._calls.within(_CONFIRM_TIMEOUT_SECONDS).confirm(

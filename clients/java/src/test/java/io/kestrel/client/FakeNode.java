@@ -59,6 +59,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
 
     /** Runs as a call for messages, or for the busiest tags, arrives. */
     volatile Runnable onUnaryCall = () -> {};
+    /** Takes the receives and the nacks. */
+    volatile ConsumersGrpc.@Nullable AsyncService consumers;
 
     volatile boolean voter = true;
     volatile String zone = "";
@@ -308,7 +310,23 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     private final class ConsumerService extends ConsumersGrpc.ConsumersImplBase {
         @Override
         public void receive(ConsumersWire.ReceiveRequest request, StreamObserver<ConsumersWire.Messages> out) {
-            answerUnlessFrozen(ConsumersWire.Messages.getDefaultInstance(), out);
+            if (consumers instanceof ConsumersGrpc.AsyncService own) own.receive(request, out);
+            else answerUnlessFrozen(ConsumersWire.Messages.getDefaultInstance(), out);
+        }
+
+        @Override
+        public void nack(ConsumersWire.NackRequest request, StreamObserver<ConsumersWire.Settled> out) {
+            Objects.requireNonNull(consumers).nack(request, out);
+        }
+
+        @Override
+        public void confirm(ConsumersWire.ConfirmRequest request, StreamObserver<ConsumersWire.Settled> out) {
+            answerUnlessFrozen(ConsumersWire.Settled.getDefaultInstance(), out);
+        }
+
+        @Override
+        public void ack(ConsumersWire.AckRequest request, StreamObserver<ConsumersWire.Settled> out) {
+            answerUnlessFrozen(ConsumersWire.Settled.getDefaultInstance(), out);
         }
     }
 

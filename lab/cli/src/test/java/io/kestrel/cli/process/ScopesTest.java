@@ -26,6 +26,8 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.protocol.ConsumersGrpc;
+import io.kestrel.protocol.ConsumersWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
 import java.io.IOException;
@@ -251,6 +253,25 @@ class ScopesTest extends SecureProcessTest {
         assertThat(statusOf("POST /v1/admin/remove-voter", rules)).isEqualTo(403);
         assertThat(statusOf("DELETE /v1/rules/six", secrets().secret(Grant.ADMIN)))
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aWorkersConfirmationsSpendNoneOfItsRate() {
+        startSecure(1);
+        String secret = addToken("mailer", "append", "--rate", "1");
+        client().consumers().put(ConsumerDefinition.of("mail", Query.ALL));
+        var unary = ConsumersGrpc.newBlockingStub(channel(secret));
+        var request = ConsumersWire.ConfirmRequest.newBuilder()
+                .setConsumer("mail")
+                .addReceipts("1-1")
+                .build();
+
+        for (int i = 0; i < 10; i++) {
+            assertThat(unary.withDeadlineAfter(PATIENCE).confirm(request).getStaleList())
+                    .containsExactly("1-1");
+            assertThat(send("POST /v1/consumers/mail/confirm?timeoutMillis=60000", secret, "{'receipts':['1-1']}"))
+                    .contains("stale");
+        }
     }
 
     @Test

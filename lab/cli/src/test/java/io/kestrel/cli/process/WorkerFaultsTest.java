@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static io.kestrel.cli.process.ScriptedWorker.CONSUMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.client.ConsumerClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
@@ -131,6 +132,24 @@ class WorkerFaultsTest extends RealProcessTest {
         append("Sold", "fan:cy");
 
         await("the other fan's sale", () -> Files.exists(dir.resolve("Sold")));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNodeOfThePreviousReleaseNeedsNoConfirmation(ScriptedWorker worker) throws Exception {
+        cluster.stopAll();
+        PreviousRelease previous = PreviousRelease.findOrBuild();
+        start(ClusterOptions.in(dir.resolve("previous"))
+                .nodes(1)
+                .light()
+                .customise(spec -> previous.runs(link.before(spec))));
+        KestrelClient before = client();
+        before.consumers().put(BY_FAN.ackWithin(Duration.ofHours(1)));
+        committed(before.append(Append.of(Event.of("Sold"))));
+
+        launch(worker, 1);
+
+        await("the handler", () -> Files.exists(dir.resolve("Sold")));
     }
 
     private void beginASlowSale(ScriptedWorker worker) {

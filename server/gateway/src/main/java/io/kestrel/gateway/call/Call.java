@@ -52,6 +52,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,10 @@ public final class Call {
     private static final int STREAM_BYTES = 6 << 10;
     /** The node keeps each tag and type of a subscription in a table. */
     private static final int SUBSCRIBED_NAME_BYTES = 128;
+
+    /** A worker that is refused this begins on nothing, and is taken for dead. Its receives have spent the rate. */
+    private static final Pattern CONFIRMATION =
+            Pattern.compile("kestrel\\.v1\\.Consumers/Confirm|POST /v1/consumers/[^/]+/confirm");
 
     /** A client that is refused these takes the node for dead. */
     private static final Set<String> FREE_OF_RATE = Set.of("kestrel.v1.Admin/Status", "grpc.health.v1.Health/Check");
@@ -157,7 +162,9 @@ public final class Call {
     /** Makes a shutdown wait for the answer. To be called before {@link #start}. */
     public void admit() {
         permit.require();
-        if (!FREE_OF_RATE.contains(permit.call())) permit.token().spendRequest();
+        if (!FREE_OF_RATE.contains(permit.call())
+                && !CONFIRMATION.matcher(permit.call()).matches())
+            permit.token().spendRequest();
         admission.admit();
         admitted.set(true);
     }

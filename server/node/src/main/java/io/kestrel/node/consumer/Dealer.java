@@ -56,9 +56,6 @@ public final class Dealer {
     /** A call that does not wait still gets what a search of this length finds. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** After this, costly consumers wait for the next turn, in which they come first. So they hold up the others little. */
-    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
     /** What the dealer needs of its node. */
     public record Host(Consensus consensus, LocalState state, Workers workers) {}
 
@@ -231,7 +228,7 @@ public final class Dealer {
             public void acknowledge(Receipt receipt) {
                 check(
                         dispatcherOf(receipt) instanceof Dispatcher dispatcher
-                                && dispatcher.acknowledge(Lease.parse(receipt.token())),
+                                && dispatcher.acknowledgeByAppend(Lease.parse(receipt.token())),
                         "an append was accepted with a receipt that has ended");
             }
         }));
@@ -329,14 +326,12 @@ public final class Dealer {
             host.workers().failures().explain(failure);
         }
         if (opened.isDone()) more = queue.step(view);
-        long dueNanos = System.nanoTime() + TURN_NANOS;
-        boolean hasSteppedCostly = false;
+        var turn = new DealerTurn(System.nanoTime());
         for (ActiveConsumer consumer : holding(lock, () -> List.copyOf(active.values()))) {
-            if (!consumer.isQuick && hasSteppedCostly && System.nanoTime() - dueNanos > 0) {
+            if (!turn.admits(consumer.isQuick, System.nanoTime())) {
                 more = true;
                 continue;
             }
-            hasSteppedCostly |= !consumer.isQuick;
             // Costly consumers must not keep anyone from deleting them.
             if (host.state().indexed().current() instanceof IndexView newest
                     && !newest.end().chain().isBefore(start)) more |= queue.step(newest);

@@ -46,6 +46,7 @@ final class Dispatcher {
 
     private static final int MOST_UNRECORDED_BYTES = 128 * StateChanges.ROW_BYTES;
     private static final int MOST_TIMERS_AT_ONCE = 1024;
+    private static final int MOST_DOUBLINGS = 7;
     /** For a message that waits for news of a handler. */
     private static final long RECHECK_NANOS = 250_000_000;
 
@@ -60,6 +61,8 @@ final class Dispatcher {
             ? Long.compare(one.position, other.position)
             : Long.signum(one.dueNanos - other.dueNanos));
     private final SequencedSet<OpenMessage> spent = new LinkedHashSet<>();
+    /** The DELAYED messages that only wait for a handler to end. */
+    private final Set<OpenMessage> postponed = new LinkedHashSet<>();
     /** The BLOCKED messages that {@linkplain #mayDefer a deferral could stand for}. */
     private final TreeSet<OpenMessage> deferrable = new TreeSet<>(Comparator.comparingLong(each -> each.position));
 
@@ -317,7 +320,8 @@ final class Dispatcher {
         keys.wantRefill(key, false);
         for (MessageOutline message : found) {
             keys.deferFrom(key, message.first());
-            if (isLong(key) || awaitsAnotherKey(message)) return;
+            // A long line asks for a refill of its own once it is empty.
+            if (message.orderKeys().stream().anyMatch(this::isLong) || awaitsAnotherKey(message)) return;
             if (!enter(message, share.returning)) {
                 keys.wantRefill(key, keys.lineLength(key) == 0);
                 return;
@@ -352,10 +356,16 @@ final class Dispatcher {
      */
     List<Dealt> deal(Demand demand, boolean mayRunAlone, long nowNanos) {
         if (!mayDeal() || runsAlone(demand.worker())) return List.of();
-        while (mayRunAlone && lone.next(demand) instanceof OpenMessage message) {
+        boolean loneComesFirst = lone.comesFirst(definition.ackWithin().toNanos(), nowNanos);
+        while (mayRunAlone
+                && lone.next(demand) instanceof OpenMessage message
+                && (loneComesFirst || ready.next(demand, definition.maxAttempts()) == null)) {
             if (postpones(message, nowNanos)) continue;
-            if (!handlers.runsAny(demand.worker(), this::isInTime)) return List.of(dealOne(message, demand, nowNanos));
-            if (lone.drains(demand.worker(), nowNanos)) return List.of();
+            if (!handlers.runsAny(demand.worker(), this::isInTime)) {
+                lone.onDealt(nowNanos);
+                return List.of(dealOne(message, demand, nowNanos));
+            }
+            if (loneComesFirst && lone.drains(demand.worker(), nowNanos)) return List.of();
             break;
         }
         List<Dealt> dealt = new ArrayList<>();
@@ -404,6 +414,7 @@ final class Dispatcher {
                 message, share.lacksItsKeys(message), definition.ackWithin().toNanos(), nowNanos)) return false;
         message.dueNanos = nowNanos + RECHECK_NANOS;
         move(message, State.DELAYED);
+        postponed.add(message);
         return true;
     }
 
@@ -467,8 +478,10 @@ final class Dispatcher {
             ready.onDealt(message, definition.maxAttempts(), nowNanos);
         }
         message.delivery = delivery;
+        // Or two workers on slow links would keep ending each other's receipts.
+        long transitNanos = Offer.TRANSIT_NANOS << Math.min(message.lostOffers, MOST_DOUBLINGS);
         message.dueNanos =
-                nowNanos + definition.ackWithin().toNanos() + (delivery == Delivery.OFFERED ? Offer.TRANSIT_NANOS : 0);
+                nowNanos + definition.ackWithin().toNanos() + (delivery == Delivery.OFFERED ? transitNanos : 0);
         timers.add(message);
     }
 
@@ -488,6 +501,11 @@ final class Dispatcher {
     /** Returns false, and leaves the message alone, if the receipt has ended. */
     boolean acknowledge(Lease lease) {
         handlers.end(lease);
+        return acknowledgeByAppend(lease);
+    }
+
+    /** Like {@link #acknowledge}, but its handler may still be running. */
+    boolean acknowledgeByAppend(Lease lease) {
         if (!(leased(lease) instanceof OpenMessage message)) return false;
         message.delivery = Delivery.HANDED_OVER;
         settle(message);
@@ -516,6 +534,7 @@ final class Dispatcher {
     /** It may leave some that are due to the next call. */
     void onTime(long nowNanos) {
         handlers.onTime(nowNanos);
+        if (handlers.takeFreedKeys()) List.copyOf(postponed).forEach(this::release);
         for (int fired = 0; fired < MOST_TIMERS_AT_ONCE && nanosToNextDue(nowNanos) <= 0; fired++) {
             OpenMessage message = spent.isEmpty() ? timers.first() : spent.getFirst();
             if (message.state == State.SPENT && isSpent(message)) {
@@ -527,6 +546,8 @@ final class Dispatcher {
             } else if (message.state == State.LEASED && message.delivery == Delivery.HANDED_OVER) {
                 timeOut(message, nowNanos);
                 continue;
+            } else if (message.state == State.LEASED) {
+                message.lostOffers++;
             }
             release(message);
         }
@@ -752,6 +773,7 @@ final class Dispatcher {
     private void settle(OpenMessage message) {
         move(message, State.SETTLING);
         handlers.onSettled(message.position);
+        if (!share.lacksItsKeys(message)) giveHandlerKeys(message.position, message.outline);
         open.remove(message.position);
         unsettledEvents -= message.outline.events().count();
         settling.add(message);
@@ -774,7 +796,11 @@ final class Dispatcher {
         lone.onMove(message, next);
         switch (message.state) {
             case BLOCKED -> deferrable.remove(message);
-            case LEASED, DELAYED -> timers.remove(message);
+            case LEASED -> timers.remove(message);
+            case DELAYED -> {
+                timers.remove(message);
+                postponed.remove(message);
+            }
             case SPENT -> spent.remove(message);
             case READY, HELD, SETTLING -> {}
         }

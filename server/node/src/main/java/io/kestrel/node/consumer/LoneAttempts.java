@@ -17,6 +17,9 @@ final class LoneAttempts {
     private @Nullable OpenMessage leased;
     private long draining = RunningHandlers.NO_WORKER;
     private long askedNanos;
+    private boolean owesATurn;
+    private long turnBeganNanos;
+    private long turnOfOthersNanos;
 
     /** It is about to enter that state. */
     void onMove(OpenMessage message, OpenMessage.State next) {
@@ -35,6 +38,21 @@ final class LoneAttempts {
     OpenMessage next(Demand demand) {
         if (leased != null || ready.isEmpty()) return null;
         return ready.stream().filter(demand::fits).findFirst().orElse(null);
+    }
+
+    void onDealt(long nowNanos) {
+        owesATurn = true;
+        turnBeganNanos = nowNanos;
+    }
+
+    /** After each lone attempt, the other messages come first for as long as it took, up to {@code longestNanos}. */
+    boolean comesFirst(long longestNanos, long nowNanos) {
+        if (owesATurn && leased == null) {
+            owesATurn = false;
+            turnOfOthersNanos = Math.min(nowNanos - turnBeganNanos, longestNanos);
+            turnBeganNanos = nowNanos;
+        }
+        return turnOfOthersNanos == 0 || nowNanos - turnBeganNanos >= turnOfOthersNanos;
     }
 
     /** For a worker that is too busy for the {@link #next}. Returns whether it must be dealt nothing else either. */

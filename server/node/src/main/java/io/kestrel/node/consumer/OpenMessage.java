@@ -45,6 +45,8 @@ final class OpenMessage {
 
     Delivery delivery = Delivery.OFFERED;
     int failures;
+    /** How many of its offers have run out. */
+    int lostOffers;
     /** It keeps timing out, so it may be what kills its workers. */
     boolean isSuspect;
     /** A named worker has confirmed its newest delivery, so that worker's silence would show a crash. */

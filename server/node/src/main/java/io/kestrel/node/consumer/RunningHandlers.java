@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The handlers that one consumer's named workers say are running. A handler can outlast its receipt, its message and its leader, and no
- * other message on its order keys may go out until it has ended. It ends when its receipt is used, even in vain, its worker stops
+ * other message on its order keys may go out until it has ended. It ends with an ack or a nack, even a stale one, or when its worker stops
  * confirming it, or its message is given up.
  *
  * <p>The log records only which workers are busy. A new leader deals nothing until each has said what it runs, or has been silent too long.
@@ -65,7 +65,8 @@ final class RunningHandlers {
     /** Their keys did not fit. */
     private final Set<Handler> holdingEveryKey = new HashSet<>();
 
-    private final Set<Handler> inherited = new HashSet<>();
+    /** Those whose message is settled, or was dealt by an earlier leader. */
+    private final Set<Handler> outlasting = new HashSet<>();
     /** The busy workers, each with when it last named a handler. The earliest comes first. */
     private final SequencedMap<Long, Long> busy = new LinkedHashMap<>();
 
@@ -73,6 +74,7 @@ final class RunningHandlers {
     private final Set<Long> awaited = new HashSet<>();
     private final boolean isOrdered;
     private boolean hasChanged;
+    private boolean hasFreedKeys;
     private long keyBytes;
     private long listenedNanos;
     private long lastNanos;
@@ -107,10 +109,10 @@ final class RunningHandlers {
             byLease.putLast(lease, handler);
         }
         if (isOrdered && handlersOf.containsKey(worker)) hasChanged |= busy.putLast(worker, listenedNanos) == null;
-        if (inherited.isEmpty()) return;
-        // Its acknowledgement may have come before the list that named it.
+        if (outlasting.isEmpty()) return;
+        // Its acknowledgement may have come with an append, or before the list that named it.
         Set<Lease> named = new HashSet<>(leases);
-        inherited.stream()
+        outlasting.stream()
                 .filter(handler -> handler.worker == worker && !named.contains(handler.lease))
                 .toList()
                 .forEach(handler -> end(handler.lease));
@@ -120,7 +122,7 @@ final class RunningHandlers {
         add(byPosition, handler.lease.position(), handler);
         handlersOf.merge(handler.worker, 1, Integer::sum);
         if (handler.isInherited) {
-            inherited.add(handler);
+            outlasting.add(handler);
             awaitingKeys.add(handler);
         }
         return handler;
@@ -130,7 +132,7 @@ final class RunningHandlers {
         if (!(byLease.remove(lease) instanceof Handler handler)) return;
         remove(byPosition, lease.position(), handler);
         handlersOf.computeIfPresent(handler.worker, (_, count) -> count == 1 ? null : count - 1);
-        inherited.remove(handler);
+        hasFreedKeys |= outlasting.remove(handler);
         awaitingKeys.remove(handler);
         holdingEveryKey.remove(handler);
         if (handler.keys == null) return;
@@ -149,7 +151,7 @@ final class RunningHandlers {
     void onSettled(long position) {
         if (!isOrdered) return;
         for (Handler handler : byPosition.getOrDefault(position, List.of())) {
-            if (handler.keys == null) awaitingKeys.add(handler);
+            if (outlasting.add(handler)) awaitingKeys.add(handler);
         }
     }
 
@@ -160,6 +162,7 @@ final class RunningHandlers {
 
     /** @param message null if the consumer has none at that position */
     void giveKeys(long position, @Nullable MessageOutline message, long mostBytes) {
+        if (awaitingKeys.isEmpty()) return;
         List<String> keys = message == null ? List.of() : message.orderKeys();
         long bytes = keys.stream().mapToLong(OrderKeys::heapBytes).sum();
         for (Handler handler : byPosition.getOrDefault(position, List.of())) {
@@ -173,6 +176,13 @@ final class RunningHandlers {
                 keyBytes += bytes;
             }
         }
+    }
+
+    /** Whether a handler that could hold up a message has ended since the last call. */
+    boolean takeFreedKeys() {
+        boolean were = hasFreedKeys;
+        hasFreedKeys = false;
+        return were;
     }
 
     /** Whether it knows every key that a handler holds. */
@@ -190,7 +200,7 @@ final class RunningHandlers {
 
     /** A message itself is tried again beside a handler whose time is up. */
     boolean holdUp(OpenMessage message, boolean lacksItsKeys, long ackWithinNanos, long nowNanos) {
-        if (inherited.isEmpty() && byKey.isEmpty() && holdingEveryKey.isEmpty()) return false;
+        if (outlasting.isEmpty()) return false;
         Predicate<Handler> isAtAnother = handler -> handler.lease.position() != message.position;
         return byPosition.getOrDefault(message.position, List.of()).stream()
                         .anyMatch(own -> own.isInherited && nowNanos - own.beganNanos < ackWithinNanos)

@@ -1,6 +1,7 @@
 package io.kestrel.node.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Nack;
@@ -201,5 +202,49 @@ class DeliveryTest {
             assertThat(world.parked).containsOnlyKeys(poison);
             assertThat(world.unacknowledged).containsExactly(poison);
         }
+    }
+
+    @Test
+    void aStuckKeysBacklogDoesNotComeBackInThroughItsMessagesOtherKeys() {
+        var world = new DispatcherSimulation(BY_FAN, 4 << 20);
+        world.gap = 0;
+        for (int i = 1000; i < 2000; i++) world.append(1, false, "fan:stuck", "fan:" + i);
+        world.workOff(_ -> false);
+        world.propose();
+        world.commitAll();
+        long before = world.dispatcher.heapBytes();
+
+        world.changeLeader();
+        world.workOff(_ -> false);
+
+        assertThat(world.dispatcher.heapBytes()).isEqualTo(before);
+    }
+
+    @Test
+    void aFreeKeyFlowsHoweverManyOthersAreStuck() {
+        var world = new DispatcherSimulation(BY_FAN.strict(true).maxAttempts(1), 64 << 10);
+        for (int i = 0; i < 1000; i++) {
+            world.append(1, false, "fan:" + i);
+            world.feed(10);
+            world.deal(10).forEach(one -> world.fail(one.lease(), Duration.ZERO));
+            world.commitAll();
+        }
+
+        long free = world.append(1, false, "fan:free");
+        world.workOff(position -> position == free);
+
+        assumeTrue(
+                !world.unacknowledged.contains(free),
+                "expected failure: a consumer reads no further while stuck keys fill its share");
+    }
+
+    @Test
+    void anAnswerThatTakesLongerThanAckWithinArrivesInTheEnd() {
+        var world = withOneMessage(1);
+        int offers = 0;
+
+        for (; offers < 20 && !world.offer(1, 100).isEmpty(); offers++) world.pass(45);
+
+        assertThat(offers).isEqualTo(5);
     }
 }

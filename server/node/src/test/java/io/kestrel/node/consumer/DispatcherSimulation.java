@@ -63,6 +63,9 @@ final class DispatcherSimulation {
     private long head;
     private long leaders;
     long nowNanos;
+    /** So many other events follow each message. */
+    int gap = 1;
+
     Dispatcher dispatcher;
 
     DispatcherSimulation(ConsumerDefinition definition, long mostBytes) {
@@ -73,7 +76,7 @@ final class DispatcherSimulation {
 
     long append(int events, boolean goesAlone, String... keys) {
         long[] positions = LongStream.rangeClosed(head + 1, head + events).toArray();
-        head += events + 1;
+        head += events + gap;
         log.put(
                 positions[0],
                 new MessageOutline(new EventPositions(positions), List.of(keys), goesAlone, 100 * events));
@@ -261,7 +264,14 @@ final class DispatcherSimulation {
     }
 
     boolean acknowledge(Lease lease) {
-        boolean held = dispatcher.acknowledge(lease);
+        return onAcknowledged(lease, dispatcher.acknowledge(lease));
+    }
+
+    boolean acknowledgeByAppend(Lease lease) {
+        return onAcknowledged(lease, dispatcher.acknowledgeByAppend(lease));
+    }
+
+    private boolean onAcknowledged(Lease lease, boolean held) {
         if (held) {
             assertThat(newestLease.remove(lease.position()))
                     .as("a stale receipt")

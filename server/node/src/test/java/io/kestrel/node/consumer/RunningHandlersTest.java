@@ -70,6 +70,9 @@ class RunningHandlersTest {
                     if (isRough && random.nextInt(5) == 0) world.fail(lease, Duration.ZERO);
                     else world.acknowledge(lease);
                 }
+                for (Job job : worker.jobs) {
+                    if (random.nextInt(40) == 0) world.acknowledgeByAppend(job.lease);
+                }
                 worker.receive(4, second + (isRough && random.nextInt(4) == 0 ? random.nextInt(1, 100) : 1));
                 requireNoOverlap(world, workers);
             }
@@ -140,5 +143,46 @@ class RunningHandlersTest {
         world.commitAll();
         world.changeLeader();
         assertThat(world.deal(1)).hasSize(1);
+    }
+
+    @Test
+    void aHandlerThatHasAppendedWithItsReceiptKeepsItsKeyUntilItEndsAndNoLonger() {
+        var world = new DispatcherSimulation(BY_FAN, 1 << 20);
+        world.append(1, false, "fan:ada");
+        world.append(1, false, "fan:ada");
+        long free = world.append(1, false, "fan:bob");
+        world.feed(10);
+        var worker = new Worker(world, 1);
+        worker.receive(1, 0);
+
+        world.acknowledgeByAppend(worker.jobs.getFirst().lease);
+        world.commitAll();
+
+        assertThat(Dealt.leases(world.deal(9))).map(Lease::position).containsExactly(free);
+        world.acknowledge(worker.jobs.getFirst().lease);
+        world.pass(0);
+        assertThat(world.deal(9)).hasSize(1);
+    }
+
+    @Test
+    void otherMessagesHaveATurnBetweenLoneAttempts() {
+        var world = new DispatcherSimulation(BY_FAN.maxAttempts(1), 1 << 20);
+        for (int i = 0; i < 16; i++) world.append(1, false);
+        world.feed(100);
+        new Worker(world, 1).receive(16, 0);
+        var restarted = new Worker(world, 2);
+        long sale = 0;
+
+        for (int second = 0; second < 200; second++) {
+            if (second == 33) sale = world.append(1, false);
+            if (second == 45)
+                assertThat(world.unacknowledged).hasSizeGreaterThan(10).doesNotContain(sale);
+            world.feed(100);
+            restarted.ending(second).forEach(world::acknowledge);
+            restarted.receive(16, second + 5);
+            world.pass(1);
+        }
+
+        assertThat(world.unacknowledged).isEmpty();
     }
 }
