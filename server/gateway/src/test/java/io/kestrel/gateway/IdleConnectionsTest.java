@@ -51,10 +51,10 @@ class IdleConnectionsTest extends GatewayTest {
             if (open("/v1/subscribe?timeoutMillis=60000").contains("503")) refused++;
         }
 
-        assertThat(sockets).hasSizeGreaterThan(refused + 200);
+        assertThat(sockets).hasSizeGreaterThan(refused + 250);
         // Pages and requests come and go.
         rest.resize(rest.bytes() + (store.memory.totalBytes() - store.memory.usedBytes()) / 4);
-        Answer answer = post("/v1/append?timeoutMillis=60000", "{'events':[{'type':'Sold'}]}");
+        Answer answer = post("/v1/append", "{'events':[{'type':'Sold'}]}");
         assertThat(answer.status()).as("%s", answer.json()).isEqualTo(200);
     }
 
