@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Client extends ChannelInboundHandlerAdapter {
     /** Its codec's buffers and tables. An idle one over HTTP holds under half of this. */
     private static final int CONNECTION_BYTES = 8 << 10;
+    /** HTTP/2 holds more, above all once a client has filled its table of headers. */
+    private static final int HTTP2_BYTES = 12 << 10;
     /** Its keys and state, most of them outside the heap. */
     private static final int TLS_BYTES = 6 << 10;
     /** The charge for the connection covers so much of its unfinished frames or lines. */
@@ -62,6 +64,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private Charge buffers = Charge.NONE;
     private @Nullable TlsRecords records;
     private boolean removed;
+    private long idleBytes = CONNECTION_BYTES;
 
     Client(long id, AdmissionControl admission, Shares anonymous) {
         this.id = id;
@@ -73,6 +76,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     /** What the node's queues know its calls with this token by. */
     public long idFor(TokenState token) {
         return Caller.clientOf(token.hash(), id);
+    }
+
+    /** Before it is {@linkplain #identify identified}. */
+    public void speaksHttp2() {
+        idleBytes = (long) CONNECTION_BYTES + HTTP2_BYTES;
     }
 
     /** Adds TLS to the connection's pipeline, and charges for what it holds. */
@@ -147,7 +155,7 @@ public final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private boolean tryHandTo(TokenState token, Shares itsShares) {
-        long bytes = CONNECTION_BYTES + (records == null ? 0L : TLS_BYTES);
+        long bytes = idleBytes + (records == null ? 0L : TLS_BYTES);
         Charge room = itsShares.connections().tryCharge(bytes);
         if (room == null) room = admission.trySpare(token, bytes);
         if (room == null) return false;

@@ -98,6 +98,7 @@ public final class GrpcServer implements AutoCloseable {
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
                         LEAST_READ_BYTES, LEAST_READ_BYTES, HeapLimits.PAGE_BYTES / 32));
         Client client = admission.newClient();
+        client.speaksHttp2();
         if (tls != null) client.secure(channel, tls.grpc());
         channel.pipeline().addLast(client, new Http2Connection(channel, client, this::onCall));
         connections.add(channel);
