@@ -33,3 +33,7 @@ connections kept every new one out, where it says 900. The charges were too high
 each, an idle HTTP connection holds 3.3 KB, and a subscriber 11.3 KB with its connection. They were charged 20 and 36 KiB, and
 now are 8 and 20, with 6 more for TLS. Both cases of `SmallNodeCapacityTest` failed before, at 515 and 327. Closing the longest
 idle connection for a new one was not built, so the limit on connections still keeps new ones out.
+
+That was too little for gRPC: `ChargedMemoryTest` showed 19 KB of heap once a client has filled its table of headers. So those are
+charged 20 KiB again, and a small node still takes only about 500 of them
+(`SmallNodeCapacityTest.aSmallNodeTakesAsManyConnectionsOverGrpc`, expected to fail). The fix to try is to charge for the table as it fills.

@@ -48,3 +48,4 @@ began elsewhere while it still ran. Now only the worker's `ack` does, which cost
 (`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`). By reading, a list that the network has delayed past an election can pass for complete.
 
 **Seen to fail.** `WorkersTest` fails for each client without its busy keys, and `handlersThatHangGiveUpTheirPlaces` without the extra places.
+`aJavaHandlerThatHangsIsPassedOver` fails if keys never expire.

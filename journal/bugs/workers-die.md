@@ -9,3 +9,6 @@ nack for `SystemExit`, a failing `__repr__` or half a surrogate pair.
 **Fix.** Python starts its own threads up front. Each client describes a failure in one function that cannot throw, and `onError` is guarded.
 
 **Test.** `WorkersTest`, with `check_workers.py` and `check-workers.ts`. **Cost.** A Python worker starts all of its threads at once, and one more.
+
+**Seen to fail.** Python's three odd failures each fail without their guard, and TypeScript's without its own. Java's guard and
+Python's own threads were not tried so.

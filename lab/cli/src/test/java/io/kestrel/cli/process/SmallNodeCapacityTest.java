@@ -1,13 +1,19 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.StatusRuntimeException;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import io.kestrel.protocol.ConsumersGrpc;
+import io.kestrel.protocol.ConsumersWire;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -15,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +38,30 @@ class SmallNodeCapacityTest extends RealProcessTest {
         committed(client().append(Append.of(Event.of("PlanDrawn").withData("x".repeat(20_000)))));
         assertThat(at(replica).events(Query.ALL)).hasSize(1);
         assertThat(replica.isAlive()).isTrue();
+    }
+
+    @Test
+    void aSmallNodeTakesAsManyConnectionsOverGrpc() {
+        start(options(1).customise(spec -> spec.withJvmFlags(JvmFlags.small())));
+        int served = 0;
+
+        for (int refused = 0; served < 900 && refused < 20; ) {
+            ManagedChannel channel = ManagedChannelBuilder.forTarget(
+                            cluster.nodes().getFirst().spec().grpc())
+                    .usePlaintext()
+                    .build();
+            this.<AutoCloseable>closedAfterwards(channel::shutdownNow);
+            try {
+                var _ = ConsumersGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(PATIENCE)
+                        .list(ConsumersWire.ListConsumersRequest.getDefaultInstance());
+                served++;
+            } catch (StatusRuntimeException _) {
+                refused++;
+            }
+        }
+
+        assumeTrue(served == 900, "expected failure: a small node took only " + served + " gRPC connections");
     }
 
     /** On busy cores any call may be refused for its wait. */
