@@ -18,5 +18,6 @@ and `RestartDuringClockStepTest.aVoterThatMissedItSetsNobodyBack`. All were seen
 
 **Cost.** A follow-up from before the step back is late by as long as the log's time stood still.
 
-**Left.** A process knows only the time that it has seen itself. So a leap goes unnoticed by a leader that started after
-the step back, until a voter that is older tells it, within half a second.
+**Restarts.** An independent check of this fix found that a process which started after the step back missed the leap. It
+now takes the earlier time from the file `clock`, also if the correction came while it was down. The test's two cases
+with restarts were seen to fail without that.

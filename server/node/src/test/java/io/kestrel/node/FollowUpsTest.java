@@ -216,16 +216,27 @@ class FollowUpsTest {
     }
 
     /** The log's time stands still meanwhile, and then leaps. */
-    @Test
-    void undoingAStepBackReleasesNoHoldEarly() {
-        Duration time = Duration.ofSeconds(3);
+    @ParameterizedTest
+    @ValueSource(strings = {"never", "before the hold", "around the correction"})
+    void undoingAStepBackReleasesNoHoldEarly(String restarts) {
+        Duration time = Duration.ofSeconds(5);
         append(Append.of(Event.of("Viewed", "page")));
         WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, AN_HOUR.negated()));
         letPass(time.plusSeconds(1));
+        for (String id : WholeNodes.VOTERS)
+            await(() -> ClockNote.in(nodes.disk(id)).agreed()
+                    && ClockNote.in(nodes.disk(id)).heldBackMillis() < -60_000);
+        if (restarts.equals("before the hold")) {
+            WholeNodes.VOTERS.forEach(nodes::stop);
+            WholeNodes.VOTERS.forEach(nodes::start);
+            append(Append.of(Event.of("Viewed", "page")));
+        }
         long heldNanos = System.nanoTime();
         append(hold("seat:A1", time));
 
+        if (restarts.equals("around the correction")) WholeNodes.VOTERS.forEach(nodes::stop);
         nodes.clockErrors.clear();
+        if (restarts.equals("around the correction")) WholeNodes.VOTERS.forEach(nodes::start);
 
         awaitTotals(0, 1, 0, 0);
         assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));

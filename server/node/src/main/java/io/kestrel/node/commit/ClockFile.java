@@ -113,6 +113,11 @@ final class ClockFile {
             agreed = note.agreed;
             measuredUntil = note.measuredUntil;
             if (note.holdsStepsBack) clock.resumeAt(note.millisAt(now) - Math.min(0, note.reading.heldBackMillis()));
+            // The voters' clocks had stepped back, and that may have been undone since.
+            if (agreed
+                    && note.reading.heldBackMillis() < -SteadyClock.LARGE_STEP_MILLIS
+                    && clock.read().millis() > note.millisAt(now) + TOLERANCE_MILLIS)
+                changeOutages(Outages.of(note.millisAt(now), clock.read().millis())::and);
             return;
         }
         measuredUntil = note.measuredUntil == NOW ? note.reading.millis() : note.measuredUntil;

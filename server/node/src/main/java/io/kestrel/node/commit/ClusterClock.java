@@ -106,6 +106,8 @@ public final class ClusterClock implements AutoCloseable {
     /** Only for a voter. */
     public void start() {
         file.restore();
+        if (own.setBackMillis() > 0 && file.hasAgreed())
+            leaps.recall(own.read().millis() + own.setBackMillis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         isUnmeasured = file.measuredUntil() != ClockFile.NOW;
         hasSeenEveryStep = !isUnmeasured && file.hasAgreed();
         file.save();

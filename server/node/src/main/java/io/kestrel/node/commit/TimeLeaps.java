@@ -11,8 +11,13 @@ final class TimeLeaps {
     private static final long LEAST_MILLIS = 1000;
 
     private long highestOffsetMillis = Long.MIN_VALUE;
-    private long lastOffsetMillis;
+    private long lastOffsetMillis = Long.MAX_VALUE - LEAST_MILLIS;
     private long lastStampMillis;
+
+    /** The clocks have shown this time, or would have by now. */
+    void recall(long millis, long monotonicMillis) {
+        highestOffsetMillis = Math.max(highestOffsetMillis, millis - monotonicMillis);
+    }
 
     /** @param loggedMillis the log's time, read before the voters' */
     Outages since(long loggedMillis, long votersMillis, long monotonicMillis) {
@@ -21,7 +26,7 @@ final class TimeLeaps {
         Outages leap = regainedOffsetMillis > lastOffsetMillis + LEAST_MILLIS
                 ? Outages.of(lastStampMillis, monotonicMillis + regainedOffsetMillis)
                 : Outages.NONE;
-        highestOffsetMillis = Math.max(highestOffsetMillis, offsetMillis);
+        recall(votersMillis, monotonicMillis);
         lastOffsetMillis = offsetMillis;
         lastStampMillis = Math.max(loggedMillis, votersMillis);
         return leap;
