@@ -31,5 +31,6 @@ A voter that knows such an event to be committed stops, and keeps its folder. It
 checkpoint and its seal are all of the history that was given up.
 
 `--accept-loss` cannot wait for such a voter either. One that is silent and one that is gone send the same messages,
-which is none, and the command exists for the second. So any rule that lets it succeed there lets it succeed here. It
-warns once where a pledge proves a longer log.
+which is none, and the command exists for the second. So any rule that lets it succeed there lets it succeed here. Where a
+pledge proves a longer log, it warned once, so a script's retry got past. It now refuses until that voter answers, or
+`--parent-dead` says that it is gone. `PledgeTest` was seen to fail without that.

@@ -19,7 +19,7 @@ answer unless a note said otherwise, and the note was on the disks that had gone
   without one. A start treats it as it does a seal's commit: no leader and no vouch cuts it.
 - While a voter's vote waits for the archive, an empty or foreign folder is no answer. Only an ancestor's archive is, since
   it shows that the place is the right one.
-- `--accept-loss` is refused once if a voter to whose longer log this one has pledged itself is silent.
+- `--accept-loss` is refused if a voter to whose longer log this one has pledged itself is silent.
 
 The first version said so of every empty place, and `ShortTortureTest` (seed 668868027) then found a cluster that never
 healed from a power cut before its first upload. A bucket that is away does not answer, so an empty one counts. And a
@@ -31,7 +31,7 @@ An alarm for every cut after a reboot was weighed and dropped: each power cut un
 ## Test
 
 `LastWritesTest.itKnowsOfItsLastCommit`, `SilentArchiveTest.norDoDisksThatHaveNoNoteOfAnArchive`, and
-`PledgeTest.noLossIsAcceptedFromAShorterLogThanASilentBasesUntilTheOperatorHasBeenTold`.
+`PledgeTest.noLossIsAcceptedFromAShorterLogThanASilentBasesUntilThatIsDeclaredDead`.
 
 ## Cost
 
@@ -66,10 +66,21 @@ first leader of the old disks dies between its first entry and its barrier, or r
 
 - If a majority went back unnoticed and took appends, both forks have one history id. No node knew of the fork when it
   was made, so none could draw another.
-- A silent voter cannot be told from a dead one, so a repeated `--accept-loss` goes on without it.
+- A silent voter cannot be told from a dead one, so `--accept-loss --parent-dead` goes on without it.
 
 The first is an expected failure of `RightDiskTest`, and needs a silent rollback of a majority.
 
 For the id, compare a power cut with a rollback of every disk to that same moment, after a reboot and with no archive.
 Every voter has the same bytes in both, so it can draw a new id in the second only by drawing one at every power cut.
-That would prevent no loss, and it would stop each reader whose checkpoint lies among the last commits. It was not built.
+That prevents no loss, but would stop the clients that hold a lost position.
+
+[A first try](../paths/history-at-a-power-cut/automatic-vouch.patch) lets nobody stand without a trusted majority, and has
+the best log vouch for all once every voter is back. The expected failure then passes. It is not kept, for these reasons:
+
+- Seen in `RightDiskTest`: the alarm above is no longer raised. The right disk takes the fork for an operator's true word.
+- By reading: a caller that sends `Kestrel-History`, as the guide says to, is refused after every power cut.
+- By reading: a vouch needs every voter on this release, so a power cut during an upgrade would stop the cluster.
+- By reading: a sole voter, or a cluster in containers, gains an ancestor at every start, in every status and seal.
+
+None of these proves it impossible. The next try needs a cause of its own for such a fork, a header that is accepted up
+to `sharedThrough`, and a bound on ancestors. It has to go through the model and the simulation, which this one did not.

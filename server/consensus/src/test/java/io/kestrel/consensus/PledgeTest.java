@@ -155,7 +155,7 @@ class PledgeTest {
     }
 
     @Test
-    void noLossIsAcceptedFromAShorterLogThanASilentBasesUntilTheOperatorHasBeenTold() {
+    void noLossIsAcceptedFromAShorterLogThanASilentBasesUntilThatIsDeclaredDead() {
         try (var cluster = TestCluster.sealed(directory, 3)) {
             TestNode base = pledgeTo(cluster, false);
             List<TestNode> rest = cluster.others(base);
@@ -163,11 +163,12 @@ class PledgeTest {
             rest.forEach(TestNode::start);
             Vouch acceptingLoss = Vouch.of(true, false, true);
 
-            assertThatThrownBy(
-                            () -> Eventually.result(rest.getFirst().consensus().vouch(acceptingLoss)))
-                    .hasMessageContainingAll(base.id + " has a longer log", "Nothing was changed");
+            for (int attempt = 0; attempt < 3; attempt++)
+                assertThatThrownBy(() ->
+                                Eventually.result(rest.getFirst().consensus().vouch(acceptingLoss)))
+                        .hasMessageContainingAll(base.id + " has a longer log", "Nothing was changed");
 
-            Eventually.result(rest.getFirst().consensus().vouch(acceptingLoss));
+            Eventually.result(rest.getFirst().consensus().vouch(Vouch.of(true, true, true)));
             cluster.followIntoNewHistory();
             cluster.commit("after");
         }

@@ -17,9 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -75,7 +73,6 @@ public final class Vouching implements VouchPeers.Participant {
     private final VouchPeers peers;
     private final PledgeKeeper pledges;
     private final long startedNanos = System.nanoTime();
-    private final Set<String> warnedOf = ConcurrentHashMap.newKeySet();
     private final Object beginning = new Object();
 
     /** The latest that this node was given. An earlier one ends when it finds itself replaced. */
@@ -142,7 +139,7 @@ public final class Vouching implements VouchPeers.Participant {
             return survey.hasLeader()
                     ? "the cluster has a leader, so there is no loss to accept: %s catches up by itself. Nothing was changed."
                             .formatted(id)
-                    : warningOfASilentBase(survey);
+                    : vouch.declaresParentDead() ? null : warningOfASilentBase(survey);
         }
         if (verdict instanceof Verdict.Refused(String reason)) return reason;
         if (!vouch.all()) return survey.lossOf(own) instanceof String loss ? risk(loss, own, survey) : null;
@@ -152,14 +149,13 @@ public final class Vouching implements VouchPeers.Participant {
                 : null;
     }
 
-    /** It may only be slow to restart into its history. But it may be gone, so this refuses just once. */
+    /** It may only be slow to restart into its history. A script that repeats its command must not get past that. */
     private @Nullable String warningOfASilentBase(VouchSurvey survey) {
         for (StoredPledge pledge : pledges.stored()) {
             if (survey.named(pledge.base()).isPresent()
-                    || !pledge.through().isAfter(survey.base().lastEntry())
-                    || !warnedOf.add(pledge.base())) continue;
+                    || !pledge.through().isAfter(survey.base().lastEntry())) continue;
             return ("%s has a longer log than any voter that answers, and was about to begin a history from it. Nothing was changed. "
-                            + "Start it, or wait for it. To give up what only it holds, repeat this command.")
+                            + "Start it, or wait for it. If it will never be started on that disk again, add --parent-dead.")
                     .formatted(pledge.base());
         }
         return null;
