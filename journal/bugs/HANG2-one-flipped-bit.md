@@ -22,7 +22,9 @@ call.
 A damaged owner is written again if the log holds a barrier that the checkpoint names, whose random boot ids no other
 cluster has. It counts as adopted if the checkpoint's entry is chained, since that format begins only once no voter runs
 a release with the old rules of membership. A second copy was weighed, but would not have helped the folders of
-`d09e3105`. A missing owner still waits for a leader or an operator: it is what a read replica's log looks like.
+`d09e3105`. A missing owner is what a read replica's log looks like, and that may lack what the voter acknowledged. So a
+voter's log also has an empty file, `log/owned`, and beside that a missing owner counts as damaged. The two further cases
+of `LogOwnerTest` were seen to fail without it.
 
 `format` has a copy. Without one, a chained entry at the checkpoint shows format 4, which is the highest that a release
 without the copy can have written. Learning it from the peers' greetings was dropped, since a node can win an election

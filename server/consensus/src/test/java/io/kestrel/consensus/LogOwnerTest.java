@@ -22,6 +22,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log may be on a volume of its own, and that may be the wrong one. */
@@ -83,7 +84,7 @@ class LogOwnerTest {
             cluster.commit("a");
             cluster.assertAllHold("a");
             only.stop();
-            Files.delete(only.directory.resolve("log/owner"));
+            TestCluster.asIfNeverOwned(only);
 
             only.start();
 
@@ -96,15 +97,15 @@ class LogOwnerTest {
             assertThat(AdoptionRequest.file(only.directory)).isFalse();
 
             only.stop();
-            Files.delete(only.directory.resolve("log/owner"));
+            TestCluster.asIfNeverOwned(only);
             only.start();
             cluster.assertNobodyIsConfirmed(List.of(only));
         }
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void aDamagedFileNeedsNoOperatorEvenAfterAPowerCut(int voters) {
+    @CsvSource({"1, false", "3, false", "1, true", "3, true"})
+    void aDamagedFileNeedsNoOperatorEvenAfterAPowerCut(int voters, boolean isGone) throws IOException {
         try (var cluster = TestCluster.founded(directory, voters)) {
             cluster.commit("a");
             cluster.assertAllHold("a");
@@ -117,7 +118,8 @@ class LogOwnerTest {
                                     .index()
                             >= sale);
             cluster.nodes.forEach(TestNode::kill);
-            TestCluster.flipByte(damaged.directory.resolve("log/owner"), 20);
+            if (isGone) Files.delete(damaged.directory.resolve("log/owner"));
+            else TestCluster.flipByte(damaged.directory.resolve("log/owner"), 20);
 
             cluster.nodes.forEach(TestNode::start);
 
@@ -200,7 +202,7 @@ class LogOwnerTest {
     @Test
     void aLogThatNobodyClaimsIsSetAsideBeforeItsNodeJoins() throws IOException {
         TestNode foreign = stoppedAfterASale("foreign");
-        Files.delete(foreign.directory.resolve("log/owner"));
+        TestCluster.asIfNeverOwned(foreign);
         try (var cluster = TestCluster.founded(directory.resolve("own"), 3)) {
             cluster.commit("sold");
             TestNode emptied = cluster.others(cluster.leader()).getFirst();

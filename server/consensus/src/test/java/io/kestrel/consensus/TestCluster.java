@@ -255,6 +255,12 @@ final class TestCluster implements AutoCloseable {
         changed.join();
     }
 
+    /** As a read replica's log is. */
+    static void asIfNeverOwned(TestNode node) throws IOException {
+        Files.delete(node.directory.resolve("log/owner"));
+        Files.deleteIfExists(node.directory.resolve("log/owned"));
+    }
+
     /** Of a node that is stopped. That release named the log's owner, and adopted nothing. */
     static void asAnEarlierReleaseLeftIt(TestNode node) {
         delete(node.directory.resolve("log/owner"));

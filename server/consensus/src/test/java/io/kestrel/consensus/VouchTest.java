@@ -8,7 +8,6 @@ import io.kestrel.consensus.peer.Versions;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Vouch;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -209,7 +208,7 @@ class VouchTest {
             cluster.commit("a");
             cluster.nodes.forEach(TestNode::kill);
             List<TestNode> left = cluster.nodes.subList(0, 2);
-            for (TestNode node : left) Files.delete(node.directory.resolve("log/owner"));
+            for (TestNode node : left) TestCluster.asIfNeverOwned(node);
             left.forEach(TestNode::start);
 
             Eventually.result(left.getFirst().consensus().vouch(FOR_ALL));

@@ -42,6 +42,7 @@ enum FileKind {
     COMPRESSED_SEGMENT(Worth.NEEDED, "log/[0-9-]+\\.log"),
     OFFSETS(Worth.NEEDED, "log/[0-9-]+\\.offsets"),
     OWNER(Worth.OPTIONAL, "log/owner"),
+    OWNED(Worth.NONE, "log/owned"),
     SEALS(Worth.OPTIONAL, "log/seals"),
     REDO(Worth.OPTIONAL, "log/redo"),
     LOST(Worth.OPTIONAL, "log/lost"),

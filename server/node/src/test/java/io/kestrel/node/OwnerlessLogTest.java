@@ -233,6 +233,7 @@ class OwnerlessLogTest {
         }
         Disk.deleteTree(place.resolve("index"));
         Files.delete(place.resolve("log/owner"));
+        Files.deleteIfExists(place.resolve("log/owned"));
         SealDirectory.usual().removeSealsOf(place);
     }
 
@@ -283,6 +284,7 @@ class OwnerlessLogTest {
         folder.saveCheckpoint(earlier);
         folder.saveCheckpoint(earlier);
         Files.delete(place.resolve("log/owner"));
+        Files.deleteIfExists(place.resolve("log/owned"));
         SealDirectory.usual().removeSealsOf(place);
     }
 

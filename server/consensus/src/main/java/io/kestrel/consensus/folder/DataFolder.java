@@ -56,6 +56,7 @@ public final class DataFolder {
     /** That file, if it is {@linkplain #isOutdated outdated}. The log then counts as naming no owner. */
     private final @Nullable Path outdatedOwner;
 
+    private final OwnedMark owned;
     private final List<String> setAside = new ArrayList<>();
     private volatile @Nullable Identity identity;
     private volatile @Nullable Lineage lineage;
@@ -78,6 +79,7 @@ public final class DataFolder {
         leftLineage = directory.resolve("lineage-left");
         leftLineageFile = StoredFile.read(leftLineage, version, Lineage::readFrom);
         StoredFile<OwnerMark> found = StoredFile.read(logOwnerIn(directory), version, OwnerMark::readFrom);
+        owned = new OwnedMark(directory.resolve("log"));
         outdatedOwner =
                 found.owner() instanceof Identity owner && isOutdated(owner, directory) ? logOwnerIn(directory) : null;
         logOwnerFile = outdatedOwner == null ? found : StoredFile.unread(outdatedOwner, version);
@@ -210,7 +212,7 @@ public final class DataFolder {
             }
         }
         // Before this release writes a checkpoint, after which it would pass for another history's.
-        if (outdatedOwner != null) remove(outdatedOwner);
+        if (outdatedOwner != null) List.of(owned.file(), outdatedOwner).forEach(DataFolder::remove);
         Identity known = identity;
         // A founder has had a checkpoint from the start. Without this, a sole voter could elect itself on an
         // empty log.
@@ -232,7 +234,8 @@ public final class DataFolder {
             // Not on disk, or a restart could not undo it. The log keeps a mark of its own once the loss is for good.
             identity = known.withLostData(true);
         }
-        if (logOwnerFile.damaged() && reclaim(new UnclaimedLog(log))) unusable.remove(logOwnerFile);
+        boolean ownerLost = logOwnerFile.damaged() || (logOwnerFile.owner() == null && owned.exists());
+        if (ownerLost && reclaim(new UnclaimedLog(log))) unusable.remove(logOwnerFile);
         unusable.forEach(this::setAside);
         for (StoredFile<Vote> stored : voteFiles) {
             if (history() == null || stored.content() != null) continue;
@@ -243,9 +246,10 @@ public final class DataFolder {
                 && owner.history().equals(history())
                 && logOwnerFile.content() != OwnerMark.NONE;
         if (history() != null && !claimed && (!logIsUnproved || log.lastIndex() == 0)) claimLog();
+        if (claimed) owned.leave();
     }
 
-    /** Writes a damaged owner's file again, if the checkpoint shows what it said. An absent one would mean another release's log. */
+    /** Writes a lost owner's file again, if the checkpoint shows what it said. */
     private boolean reclaim(UnclaimedLog log) {
         if (history() == null || !log.isProvedBy(bootCheckpoint)) return false;
         logIsAdopted = log.isChainedAt(bootCheckpoint);
@@ -287,6 +291,7 @@ public final class DataFolder {
 
     private void writeLogOwner(Encoder owner, boolean adopted) {
         logOwnerFile.file().write(ownerMark(owner, adopted));
+        owned.leave();
     }
 
     private static byte[] ownerMark(Encoder owner, boolean adopted) {
