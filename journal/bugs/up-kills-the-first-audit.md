@@ -48,3 +48,5 @@ been read whole. To call the node ready and let every call wait would pass the t
 
 The audit was made shorter instead. It proves each table in one pass, as the check of a copy does, and looks up only one
 entry in a thousand.
+
+For a million events with five tags each, the wait fell from 20 s to 10 s, in one run each on a busy machine.

@@ -201,12 +201,16 @@ public final class KestrelClient implements AutoCloseable {
     }
 
     public static final class Builder {
+        /** Several times what a usual call takes while it waits out an outage. */
+        private static final int HEAP_BYTES_A_CALL = 8 << 10;
+
         private final AddressList addresses;
         private Duration timeout = Duration.ofSeconds(10);
         private Credentials credentials = Credentials.none();
         private @Nullable Supplier<String> token;
         private String zone = "";
-        private int mostCalls = 100_000;
+        private int mostCalls =
+                (int) Math.max(100_000, Math.min(1_000_000, Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_CALL));
         private boolean shedsExcess = true;
         private @Nullable ClientRuntime runtime;
         private @Nullable UUID history;
@@ -294,7 +298,7 @@ public final class KestrelClient implements AutoCloseable {
             return this;
         }
 
-        /** How many calls may be under way before further ones are refused. The default is 100,000. */
+        /** How many calls may be under way before further ones are refused. The default is one for each 8 KiB of heap, from 100,000 to a million. */
         public Builder mostCalls(int most) {
             mostCalls = most;
             return this;

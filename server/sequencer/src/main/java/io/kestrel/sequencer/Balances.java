@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The balances that one append would change, in the order in which it is judged: its limits, and then the rules. Those of rules are an object each while they are few, and otherwise {@link RuledTags}. */
@@ -71,8 +72,8 @@ final class Balances {
         return !areMany || rules.size() == 0;
     }
 
-    boolean changesMany() {
-        return ruled != null && ruled.changesAny();
+    IntStream hashesOfRuledTags() {
+        return ruled == null ? IntStream.empty() : ruled.tagHashes();
     }
 
     void advance(History history) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -276,9 +277,9 @@ public final class Findings {
         return sum;
     }
 
-    /** Whether rivals could change more of them than the serial step can judge again. */
-    boolean hasManyBalances() {
-        return balances != null && Arrays.stream(balances).anyMatch(Balances::changesMany);
+    /** The tags on which rivals could change more balances than the serial step can judge again. */
+    IntStream hashesOfRuledTags() {
+        return balances == null ? IntStream.empty() : Arrays.stream(balances).flatMapToInt(Balances::hashesOfRuledTags);
     }
 
     /** Those under which the balances were counted. */

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -228,8 +229,11 @@ final class RuledTags {
         countingBytes += moreBytes;
     }
 
-    boolean changesAny() {
-        return LongStream.of(through).anyMatch(position -> position != Long.MAX_VALUE);
+    /** Of the tags whose balances it may change. */
+    IntStream tagHashes() {
+        return IntStream.range(0, through.length)
+                .filter(tag -> through[tag] != Long.MAX_VALUE)
+                .map(tag -> group.hash(uses.place(tag)));
     }
 
     boolean areCountedThrough(long position) {

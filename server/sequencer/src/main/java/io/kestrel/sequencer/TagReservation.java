@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An append with more balances than the serial step can judge again is sent back whenever rivals have changed them, which may be for
- * ever. So one such append at a time may reserve its tags, and their other writers are refused until it has been judged. It is
+ * ever. So one such append at a time may reserve its ruled tags, and their other writers are refused until it has been judged. It is
  * thread-safe.
  */
 public final class TagReservation {
@@ -51,12 +51,12 @@ public final class TagReservation {
 
     /** They could not be judged, and must be advanced. */
     public void onSentBack(Findings findings) {
-        if (findings.hasManyBalances()) countRound(findings.group());
+        if (findings.hashesOfRuledTags().findAny().isPresent()) countRound(findings);
     }
 
-    private synchronized void countRound(FlatGroup group) {
+    private synchronized void countRound(Findings findings) {
         long nowNanos = clock.getAsLong();
-        String key = keyOf(group);
+        String key = keyOf(findings.group());
         Rounds before = sentBack.getOrDefault(key, new Rounds(0, nowNanos));
         sentBack.putLast(key, new Rounds(before.count + 1, nowNanos));
         if (sentBack.size() > MOST_REMEMBERED) sentBack.pollFirstEntry();
@@ -65,7 +65,7 @@ public final class TagReservation {
         if (current() instanceof Held other) {
             if (other.key.equals(key) && untilNanos - other.untilNanos > 0) held = other.until(untilNanos);
         } else if (before.count + 1 >= ROUNDS_BEFORE_RESERVING && nowNanos - freeUntilNanos >= 0) {
-            held = new Held(key, tagHashesOf(group).sorted().toArray(), nowNanos, nowNanos).until(untilNanos);
+            held = new Held(key, findings.hashesOfRuledTags().sorted().toArray(), nowNanos, nowNanos).until(untilNanos);
         }
     }
 
@@ -75,6 +75,10 @@ public final class TagReservation {
                 && current() instanceof Held other
                 && tagHashesOf(group).anyMatch(hash -> Arrays.binarySearch(other.tagHashes, hash) >= 0)
                 && !other.key.equals(keyOf(group));
+    }
+
+    public boolean isHeld() {
+        return held != null;
     }
 
     public void onJudged(FlatGroup group) {

@@ -57,7 +57,7 @@ class TagReservationTest {
 
     private static Findings saleOf(int firstSeat, int endOfSeats) {
         Append sale = Append.of(IntStream.range(firstSeat, endOfSeats)
-                .mapToObj(seat -> Event.of("Sold", "seat:" + seat))
+                .mapToObj(seat -> Event.of("Sold", "seat:" + seat, "show:1"))
                 .toList());
         return Groups.findingsOf(Group.of(sale))
                 .advance(new PlainLog().asOf(0), RuleSet.EMPTY.with(Rule.onPrefix("once", "seat:", 1, "Sold")));

@@ -70,6 +70,9 @@ public final class ConcurrencyLimit {
     private long calmPeriods = PERIODS_OF_GRACE;
     private boolean overloaded;
 
+    /** From a change of leader until the cluster has kept up again. */
+    private boolean isRecovering;
+
     /** Calls a nanosecond, in the latest periods in which the cluster kept up. */
     private double demandMet;
 
@@ -138,7 +141,9 @@ public final class ConcurrencyLimit {
     /** It is no excuse if the cluster was overloaded just before, or a rise in demand was leading to that. */
     public void onNewLeader() {
         if (growingPeriods > 1 && hasDemandRisen()) return;
-        if (calmPeriods >= PERIODS_OF_GRACE / 2) growingPeriods = -PERIODS_OF_GRACE;
+        if (calmPeriods < PERIODS_OF_GRACE / 2) return;
+        growingPeriods = -PERIODS_OF_GRACE;
+        isRecovering = true;
     }
 
     /** By the clock, since a loop that is overloaded itself ticks late. */
@@ -196,7 +201,7 @@ public final class ConcurrencyLimit {
         if (waiting.isEmpty() && 2 * underWay <= served) onKeptUp();
         boolean tooLong = growingPeriods >= GROWING_PERIODS
                 && waiting.size() > BEARABLE_PERIODS_OF_WORK * mostServedLately
-                && (hasDemandRisen() || hasWaitedAThirdOfItsTime(waiting.element()));
+                && (hasDemandRisen() || hasWaitedTooLong(waiting.element()));
         overloaded = tooLong || refusedLately;
         calmPeriods = overloaded ? 0 : calmPeriods + 1;
         refusedLately = false;
@@ -212,6 +217,7 @@ public final class ConcurrencyLimit {
                 (double) served / (reviewedNanos - periodBeganNanos), demandMet - demandMet / PERIODS_OF_GRACE);
         keptUpNanos = reviewedNanos;
         offeredSinceKeptUp = 0;
+        isRecovering = false;
     }
 
     /** By the clock, and since the backlog began. If this process is starved too, periods are long and calls come in bunches. */
@@ -219,8 +225,11 @@ public final class ConcurrencyLimit {
         return offeredSinceKeptUp > SAME_DEMAND * demandMet * (reviewedNanos - keptUpNanos);
     }
 
-    private boolean hasWaitedAThirdOfItsTime(FairQueue.Waiting next) {
-        return 2 * (reviewedNanos - next.sinceNanos()) > next.task().deadlineNanos - reviewedNanos;
+    /** A third of its time, or three quarters behind the backlog of an outage, which may have taken a third by itself. */
+    private boolean hasWaitedTooLong(FairQueue.Waiting next) {
+        long waitedNanos = reviewedNanos - next.sinceNanos();
+        long leftNanos = next.task().deadlineNanos - reviewedNanos;
+        return isRecovering ? waitedNanos / 3 > leftNanos : 2 * waitedNanos > leftNanos;
     }
 
     private void startWaiting() {

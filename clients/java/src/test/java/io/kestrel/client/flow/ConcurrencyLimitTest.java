@@ -263,6 +263,24 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void anOutageThatTookAThirdOfItsCallsTimeDoesNotCostThemTheirAnswers() {
+        congest();
+        run(CAPACITY, 20);
+        for (int review = 0; review < 60; review++) {
+            for (int call = 0; call < CAPACITY / 2; call++) limit.offer(new Plain(nowNanos + 3 * TIMEOUT.toNanos()));
+            pass(100);
+        }
+        limit.onNewLeader();
+
+        for (int review = 0; review < 120; review++) {
+            for (int call = 0; call < CAPACITY / 2; call++) limit.offer(new Plain(nowNanos + 3 * TIMEOUT.toNanos()));
+            answerOne();
+        }
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
     void aNewLeaderMayBeSlowForAFewSeconds() {
         congest();
         limit.onNewLeader();

@@ -71,8 +71,6 @@ final class PendingAppend implements Deadlines.Watched {
     /** The last one that another voter was asked for. */
     volatile CompletableFuture<Boolean> confirmation = NONE_ASKED;
 
-    boolean wasSentBack;
-
     /** While it is in the {@link Inbox}. */
     boolean countsTowardsShare;
 

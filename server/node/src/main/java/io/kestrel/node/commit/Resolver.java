@@ -118,13 +118,6 @@ final class Resolver {
     }
 
     private void advanceAgain(PendingAppend pending) {
-        if (!pending.wasSentBack) {
-            var _ = pending.answer.thenAccept(answers -> {
-                if (isSettled(answers.getFirst()) && commitLoop.epochs().current() instanceof Epoch epoch)
-                    epoch.waitlist.reservation.onJudged(pending.group);
-            });
-        }
-        pending.wasSentBack = true;
         pending.isConfirmed = false;
         pending.hadTurn = true;
         resolveInPool(pending, false);
@@ -191,6 +184,11 @@ final class Resolver {
     }
 
     private void offer(PendingAppend pending) {
+        if (commitLoop.epochs().current() instanceof Epoch epoch && epoch.waitlist.reservation.isHeld()) {
+            var _ = pending.answer.thenAccept(answers -> {
+                if (isSettled(answers.getFirst())) epoch.waitlist.reservation.onJudged(pending.group);
+            });
+        }
         if (isKeptOut(pending)) pending.giveUp(Unavailable.overloaded());
         else commitLoop.offer(pending);
     }
