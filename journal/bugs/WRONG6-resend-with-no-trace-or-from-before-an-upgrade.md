@@ -42,3 +42,8 @@ towards a false Declined, which stores nothing. Three new tests of `UmaDbTest`, 
 **Still open.** An attempt that is still inside a node of `d09e3105` commits although a resend with another trace has
 overtaken it. Nobody else can know its key, and an earlier leader asks nobody. `anAttemptThatIsStillInANodeOfThePreviousReleaseIsStoredOnce`
 is expected to fail. What such a node declined is not known to a resend with no trace at all.
+
+The claims brought a wrong answer of their own, which an independent check found. A retry closes the first attempt's key and is
+stored. If the first trace then comes again, to a node of `d09e3105`, it is declined as abandoned. That takes three attempts and
+stores nothing twice, so the claims stay. `aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend` is expected to fail. The fix
+to try is for a retry that finds one claim to take that key.

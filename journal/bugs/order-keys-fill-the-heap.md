@@ -37,6 +37,7 @@ consumers, and a small successor that loaded all of a large leader's state.
 `ConsumerMemoryTest.oneAppendWithTheLongestOrderKeysGoesOutInItsTurn`, and `aFolderWithMoreDeferredKeysThanTheHeapIsWorkedOff`
 and `aSmallReplicaFollowsALogWithAHugeBatchOfDeferrals` for folders of `d09e3105`. `DispatcherTest.everyPromiseHoldsWithLongKeysAndLeadersOfAnySize` is the seeded one.
 If every message and deferral is let in, the first two and `aFolderWithMoreOpenKeysThanTheHeapIsWorkedOff` fail, as the leader dies.
+The replica's test fails if long names stay on the heap.
 
 ## Cost
 

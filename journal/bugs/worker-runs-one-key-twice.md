@@ -45,7 +45,7 @@ A `concurrency` of 1 stays strict, since such a handler may not be safe to run t
 **An independent check of these fixes** found two more things. An append with the receipt ended its handler, so the key's next message
 began elsewhere while it still ran. Now only the worker's `ack` does, which costs each message on a busy key a round trip more
 (`RunningHandlersTest`, seen to fail). And confirmations used up a token's rate, so they are free
-(`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`). By reading, a list that the network has delayed past an election can pass for complete.
+(`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`, seen to fail). By reading, a list that the network has delayed past an election can pass for complete.
 
 **Seen to fail.** `WorkersTest` fails for each client without its busy keys, and `handlersThatHangGiveUpTheirPlaces` without the extra places.
 `aJavaHandlerThatHangsIsPassedOver` fails if keys never expire.

@@ -10,5 +10,5 @@ nack for `SystemExit`, a failing `__repr__` or half a surrogate pair.
 
 **Test.** `WorkersTest`, with `check_workers.py` and `check-workers.ts`. **Cost.** A Python worker starts all of its threads at once, and one more.
 
-**Seen to fail.** Python's three odd failures each fail without their guard, and TypeScript's without its own. Java's guard and
+**Seen to fail.** Python's three odd failures each fail without their guard, and TypeScript's and Java's without theirs.
 Python's own threads were not tried so.

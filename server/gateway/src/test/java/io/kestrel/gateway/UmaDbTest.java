@@ -175,6 +175,25 @@ class UmaDbTest extends GatewayTest {
                 "expected failure: a resend under another trace overtook it, and both were stored");
     }
 
+    @Test
+    void aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend() {
+        Uma.Event sale = sold().clearMetadata().build();
+        var request = unless(SEAT, 0).addEvents(traced(sale, "1"));
+        String key = previousKeyOf(request);
+        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
+        store.holdsNextAppend.set(true);
+        var first = CompletableFuture.supplyAsync(() -> append(request), Thread::startVirtualThread);
+        await("the first attempt", () -> !store.holdsNextAppend.get());
+        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "2")))).isOne();
+        store.release.complete(null);
+        assertThat(first.join()).isOne();
+
+        var known = store.lookUp(key, Consistency.FRESH, Caller.within(1, Duration.ofMinutes(1)))
+                .join();
+
+        assumeTrue(known.declined() == null, "expected failure: the key that it gives the first attempt is abandoned");
+    }
+
     private static String previousKeyOf(Uma.AppendRequest.Builder request) {
         Event identified =
                 Event.of("Sold").withId(UUID.fromString(request.getEvents(0).getUuid()));
