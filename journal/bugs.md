@@ -123,6 +123,20 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A hung handler locked an SQLite file throughout an outage (HANG6)](bugs/views-watchdog-needs-the-cluster.md)
 - [A worker ran two messages of one key at once (WRONG10)](bugs/worker-runs-one-key-twice.md)
 - [Workers' processes died (CRASH9)](bugs/workers-die.md)
+- [A small replica outgrows 200 MiB with a bucket](bugs/HANG7-small-replica-with-a-bucket.md)
+- [Axon's metadata lost its entries with a null value](bugs/axon-drops-null-metadata.md)
+- [A stored Axon marker passed over a sale after a restore (WRONG7)](bugs/axon-marker-passes-over-a-sale.md)
+- [Axon's `tokenAt` was forbidden to a token with `--read-types`](bugs/axon-token-at-needs-every-type.md)
+- [A message could be dealt again after its acknowledgement](bugs/commit-loop-takes-a-loaders-deferrals.md)
+- [A cut during a look at other histories stopped a voter](bugs/cut-during-a-look-at-histories-stops-a-voter.md)
+- [Clocks that had drifted, or were corrected, released holds early](bugs/drifted-or-corrected-clocks-release-holds.md)
+- [An explanation mixed two sets of rules](bugs/explanation-mixes-two-sets-of-rules.md)
+- [The recipe for erasing a log had every ticket issued again](bugs/forgetting-recipe-issues-tickets-again.md)
+- [Nobody took over from a statement that hung in SQLite](bugs/hung-statement-locks-sqlite.md)
+- [A new leader delivered an acknowledged message again](bugs/new-leader-delivers-an-acknowledged-message.md)
+- [A promoted disk from before the founding named a false fork point](bugs/promoted-disk-names-a-false-fork-point.md)
+- [A removed voter counted against a damaged suffix](bugs/removed-voter-counts-against-a-damaged-suffix.md)
+- [HANG8. After a majority restarted under load, many calls got no final answer](bugs/restarted-majority-leaves-calls-unanswered.md)
 
 ## From `2f8ca06c` to `d09e3105`
 

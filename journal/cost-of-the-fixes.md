@@ -18,3 +18,27 @@ median, 42 ms, lies inside it. The run with 204 ms was not traced.
 Three changes are on this path, and none was timed alone: the second sync of each write,
 [the second index](bugs/commits-rested-on-one-index.md), and the box office's queries, which name more types. No other
 scenario was run.
+
+## Later builds
+
+The method was the same, and every run again carried the rate, answered every call and passed its audit. The benchmark's clients use `inAnyOrder()`, so what the order of a Java
+client's appends costs is not in these figures.
+
+| Build | Cores for 100,000 a second | Worst p99, ms | Bystanders' p99 |
+|---|---|---|---|
+| `d09e3105` | 17.7, 17.5, 16.9 | 40, 23, 90 | 20, 15, 35 |
+| `acd71a77` | 18.9, 18.6, 18.8 | 140, 165, 130 | 31, 36, 26 |
+
+Those three slow runs were not traced. `09f2c459` adds the checks of the index's files and memory:
+
+| Build | Seed | Cores for 100,000 a second | Worst p99, ms | Bystanders' p99 | Subscribers' p99 | Floor | Waiting for the host, s |
+|---|---|---|---|---|---|---|---|
+| `d09e3105` | 567945232 | 16.6 | 44.9 | 32.4 | 27.9 | 4.20 | 209 |
+| `09f2c459` | 824025451 | 19.0 | 36.6 | 20.6 | 18.0 | 4.72 | 10 |
+| `d09e3105` | 392264340 | 17.3 | 33.0 | 17.6 | 16.2 | 3.64 | 62 |
+| `09f2c459` | 1931318659 | 18.7 | 314 | 78.5 | 45.2 | 4.14 | 117 |
+| `d09e3105` | 76042563 | 17.1 | 30.6 | 14.3 | 13.9 | 4.10 | 4 |
+| `09f2c459` | 267130685 | 18.9 | 45.8 | 21.4 | 17.6 | 4.39 | 4 |
+
+All fixes together cost 10.5% more cores at the median, and 22% more allocation. The cost is that of the two builds before, so the new checks do not show in it. The run with 314 ms was not
+traced. Its host was busy, but a busier one gave `d09e3105` 45 ms.

@@ -135,8 +135,11 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | `783d673c` | Quiet | Passed, in 22 minutes |
 | `783d673c` | CI's | **Failed:** [a small replica died](bugs/small-replica-holds-two-copies.md) |
 | `6591d2ad` | The host took up to 46% of its time | **Failed** five, in 35 minutes |
+| `acd71a77` | Busy | Passed, in 27 minutes |
+| `acd71a77` | CI's | Passed, in 24 minutes |
+| `09f2c459` | Beside other work, at a load of 90 | **Failed:** the formatting, `LayeringTest`, `CallerClassesTest` and `ChargedMemoryTest`, which also hung |
 
-Of those five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
+Of `6591d2ad`'s five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
 `ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).
 
 **`ShortTortureTest`, seed 130934803, is not fixed.** Nothing was sold for 3.3 s after calls to the leader began to be reset. It

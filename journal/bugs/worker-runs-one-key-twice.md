@@ -49,3 +49,5 @@ began elsewhere while it still ran. Now only the worker's `ack` does, which cost
 
 **Seen to fail.** `WorkersTest` fails for each client without its busy keys, and `handlersThatHangGiveUpTheirPlaces` without the extra places.
 `aJavaHandlerThatHangsIsPassedOver` fails if keys never expire.
+
+`WorkersTest` fails in all three clients when no key counts as busy.
