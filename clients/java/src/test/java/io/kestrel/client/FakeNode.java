@@ -310,7 +310,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     private final class ConsumerService extends ConsumersGrpc.ConsumersImplBase {
         @Override
         public void receive(ConsumersWire.ReceiveRequest request, StreamObserver<ConsumersWire.Messages> out) {
-            if (consumers instanceof ConsumersGrpc.AsyncService own) own.receive(request, out);
+            ConsumersGrpc.AsyncService own = consumers;
+            if (own != null) own.receive(request, out);
             else answerUnlessFrozen(ConsumersWire.Messages.getDefaultInstance(), out);
         }
 

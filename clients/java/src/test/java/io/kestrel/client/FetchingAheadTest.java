@@ -29,14 +29,14 @@ class FetchingAheadTest {
     @Test
     void whatWaitsBehindASlowHandlerIsGivenBackUnhandled() {
         var handlerEnds = new CompletableFuture<Void>();
-        try (var _ = consumersWith(5).work("mail", 1, message -> {
+        var worker = consumersWith(5).work("mail", 1, message -> {
             if (message.receipt().token().startsWith(FIRST_OF_SEVERAL)) handlerEnds.join();
-        })) {
-            try {
-                assertThat(givenBack).succeedsWithin(PATIENCE).matches(ConsumersWire.NackRequest::getUnhandled);
-            } finally {
-                handlerEnds.complete(null);
-            }
+        });
+        try {
+            assertThat(givenBack).succeedsWithin(PATIENCE).matches(ConsumersWire.NackRequest::getUnhandled);
+        } finally {
+            handlerEnds.complete(null);
+            worker.close();
         }
     }
 
