@@ -32,7 +32,7 @@ These are runs of `torture`, on eight cores.
 | `--edition v7 --minutes 0.05 --rate 100 --replicas 2 --faults leader_transfer,promotion` | 943767687 | Passed |
 | `--edition v5 --minutes 0.5 --rate 200` | 822195516 | Passed |
 
-The second run overwrote the first one's evidence, so the first was played again to see why reads fail, and gave no verdict. Nearly all were "the cluster is overloaded, so the call was not sent". Eight
+The second run overwrote the first one's evidence, so the first was played again to see why reads fail, and broke the same promise. Nearly all were "the cluster is overloaded, so the call was not sent". Eight
 shared cores do not carry that rate, and the client sheds reads together with appends. `acd71a77` did so too, in a run that was ended by hand. It got more reads through, but on a less busy machine,
 so it is not known whether ordering blocking appends has made this worse. It is open.
 

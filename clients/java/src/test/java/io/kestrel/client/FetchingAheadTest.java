@@ -43,9 +43,10 @@ class FetchingAheadTest {
     @Test
     void nothingIsFetchedAheadIfThereIsOnlyOneAttempt() {
         var manyHandled = new CompletableFuture<Void>();
-        try (var _ = consumersWith(1).work("mail", 1, _ -> {
+        var worker = consumersWith(1).work("mail", 1, _ -> {
             if (dealt.get() > 200) manyHandled.complete(null);
-        })) {
+        });
+        try (worker) {
             assertThat(manyHandled).succeedsWithin(PATIENCE);
         }
 

@@ -124,7 +124,7 @@ public final class KestrelNode implements AutoCloseable {
 
     /** Before the lock is taken, since that writes to the folder. */
     private static void requireOwnHistory(NodeConfig config) {
-        try (PeerNetwork network = PeerNetwork.open(config.peer())) {
+        try (PeerNetwork network = PeerNetwork.open(config.peer().withReplicaRights(ReplicaCalls::include))) {
             if (config.tree().isReadReplica()) ReplicaFile.inspect(config).checkHistory(network);
             else Consensus.checkFolder(config.consensus(), network);
         }
