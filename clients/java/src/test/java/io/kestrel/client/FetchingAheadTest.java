@@ -43,7 +43,7 @@ class FetchingAheadTest {
     @Test
     void nothingIsFetchedAheadIfThereIsOnlyOneAttempt() {
         var manyHandled = new CompletableFuture<Void>();
-        var worker = consumersWith(1).work("mail", 1, _ -> {
+        var worker = consumersWith(1).work("mail", 1, message -> {
             if (dealt.get() > 200) manyHandled.complete(null);
         });
         try (worker) {
