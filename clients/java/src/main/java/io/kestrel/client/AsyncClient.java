@@ -44,12 +44,12 @@ public final class AsyncClient {
 
     /** This future never fails. */
     public CompletableFuture<AppendResult> append(Append append) {
-        if (route.refusesNewCalls()) return CompletableFuture.completedFuture(OVERLOADED);
+        if (route.refusesNewWrites()) return CompletableFuture.completedFuture(OVERLOADED);
         return route.append(Traces.capture().apply(unmarked(append)), options, timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
-        if (route.refusesNewCalls()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
+        if (route.refusesNewWrites()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
         if (group.members().size() != 1) return route.append(Traces.addTo(group), options, timeout);
         return route.append(
                 Traces.addTo(new Group(
@@ -67,13 +67,13 @@ public final class AsyncClient {
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
         PendingDecision<R> call =
                 new PendingDecision<>(route.decider(options), decision, Traces.capture(), Route.deadline(timeout));
-        if (!route.refusesNewCalls()) return route.loop.submit(call, call.outcome);
+        if (!route.refusesNewWrites()) return route.loop.submit(call, call.outcome);
         call.giveUp(OVERLOADED);
         return call.outcome;
     }
 
     public CompletableFuture<ReadResult> read(Read read) {
-        if (!route.refusesNewCalls()) return route.read(read, timeout);
+        if (!route.refusesNewReads()) return route.read(read, timeout);
         return CompletableFuture.failedFuture(new UnavailableException(OVERLOADED.reason(), OVERLOADED.retryAfter()));
     }
 

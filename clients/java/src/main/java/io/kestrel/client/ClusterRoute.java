@@ -2,11 +2,9 @@ package io.kestrel.client;
 
 import com.google.common.collect.MapMaker;
 import io.kestrel.client.decision.Decider;
-import io.kestrel.client.flow.ConcurrencyLimit;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.AppendResult.Invalid;
-import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.protocol.Wire;
@@ -36,9 +34,8 @@ final class ClusterRoute extends Route {
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
     private final TagOrder tagOrder = new TagOrder(this);
-    private final ConcurrencyLimit limit;
+    private final CallLimits limits;
     private final SlowHome slowHome = new SlowHome(new SplittableRandom());
-    private final int mostCalls;
     private long leaderSinceTick;
     private long appendAnsweredTick;
 
@@ -58,30 +55,28 @@ final class ClusterRoute extends Route {
             int mostCalls,
             boolean shedsExcess) {
         super(loop, credentials, new Pin(history));
-        this.mostCalls = mostCalls;
-        this.limit = new ConcurrencyLimit(shedsExcess, System::nanoTime);
+        this.limits = new CallLimits(mostCalls, shedsExcess);
         this.members = new Members(this, seeds.addresses(), zone);
         this.discovery = new Discovery(this, members, seeds, history);
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
-    boolean refusesNewCalls() {
-        return limit.refusesNewCall();
+    boolean refusesNewWrites() {
+        return limits.writes.refusesNewCall();
+    }
+
+    boolean refusesNewReads() {
+        return limits.reads.refusesNewCall();
     }
 
     @Override
     int slackTicks() {
-        return Loop.ticksIn((int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(limit.queueNanos())));
+        return Loop.ticksIn((int) Math.min(MOST_SLACK_MILLIS, 2 * TimeUnit.NANOSECONDS.toMillis(limits.queueNanos())));
     }
 
     @Override
     void begin(Task task) {
-        if (limit.underWay() < mostCalls) {
-            limit.offer(task);
-        } else {
-            String why = "this client already has " + mostCalls + " calls under way";
-            task.giveUp(new Refused(why, ConcurrencyLimit.OVERLOADED.retryAfter()));
-        }
+        limits.offer(task);
     }
 
     /** Decisions share a read or a group only if their options are the same. */
@@ -158,7 +153,7 @@ final class ClusterRoute extends Route {
     void attemptFailed(Call<?> call, Node node) {
         // No node is to blame for an attempt that met a change of leader.
         if (call.attemptTick >= leaderSinceTick) avoid(node);
-        limit.onToldToWait(call.setback.retryAfter().toNanos());
+        limits.of(call).onToldToWait(call.setback.retryAfter().toNanos());
         retry(call);
     }
 
@@ -167,7 +162,8 @@ final class ClusterRoute extends Route {
         see(reach, call.answerTerm);
         if (call instanceof AppendCall append && append.isAConvoy) return;
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
-        else if (!call.internal) limit.onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
+        else if (!call.internal)
+            limits.of(call).onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
         if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
         retries(call.kind).succeeded();
     }
@@ -181,7 +177,7 @@ final class ClusterRoute extends Route {
             // The first one that a client hears of has replaced nobody.
             if (counters.snapshot().leaderChanges() > 0) leaderSinceTick = loop.ticks();
             counters.count(Counters.Of.LEADER_CHANGES);
-            limit.onNewLeader();
+            limits.onNewLeader();
             appendRetries.startAfresh();
             readRetries.startAfresh();
         }
@@ -195,11 +191,11 @@ final class ClusterRoute extends Route {
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
         super.tick(nowNanos);
-        if (limit.reviewIfDue() && slowHome.shouldLeave(limit.latencyNanos())) members.tryAnotherHome();
+        if (limits.reviewIfDue() && slowHome.shouldLeave(limits.latencyNanos())) members.tryAnotherHome();
     }
 
     private void review() {
-        alert = !discovery.isDone() || !appendRetries.isEmpty() || !readRetries.isEmpty() || limit.hasWaiting();
+        alert = !discovery.isDone() || !appendRetries.isEmpty() || !readRetries.isEmpty() || limits.hasWaiting();
         seenLongAgo = seenLately;
         seenLately = lastSeen();
         boolean appendsStuck = !appendRetries.isEmpty() && loop.ticks() - appendAnsweredTick >= slackTicks();

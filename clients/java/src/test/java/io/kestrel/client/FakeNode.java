@@ -65,6 +65,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     volatile boolean voter = true;
     volatile String zone = "";
     volatile int readMillis;
+    /** As a real node, it keeps no answer back for the rest of its message. Seconds of silence would look like an outage. */
+    volatile boolean answersSingly;
     /** The address that the cluster gives for it. */
     volatile String advertised;
     /** As one does that knows itself to be cut off. */
@@ -170,6 +172,10 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     else answer(request, reply);
                     if (reply.hasInvalid()) otherHistories.incrementAndGet();
                     if (reply.getAnswerCase() != Wire.Reply.AnswerCase.ANSWER_NOT_SET) replies.addReplies(reply);
+                    if (answersSingly) {
+                        out.onNext(replies.build());
+                        replies.clearReplies();
+                    }
                 }
                 if (!frozen) out.onNext(replies.build());
             }
