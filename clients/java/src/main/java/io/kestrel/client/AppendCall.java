@@ -52,10 +52,6 @@ final class AppendCall extends Call<List<AppendResult>> {
     /** Until it ends, if it keeps an order. */
     TagOrder.@Nullable Place place;
 
-    /** Of its latest attempt. */
-    @Nullable
-    CallOrder order;
-
     /** The call of the {@link Convoy} in which it travels now. */
     @Nullable
     AppendCall carrier;
@@ -131,6 +127,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
         mayHaveApplied++;
         Append first = request.members().get(0);
+        CallOrder order = place == null ? null : place.order;
         if (!isLone(request)) message.addGroup(id, timeoutMillis, request, order);
         else if (abandons) message.addAbandon(id, timeoutMillis, first.key());
         else message.addAppend(id, timeoutMillis, attempt == 1 ? first : first.withNeverSent(false), order);

@@ -36,6 +36,10 @@ final class TagOrder {
         private final long enteredNanos = System.nanoTime();
         private final List<Link> links = new ArrayList<>();
 
+        /** Of its latest attempt. An append that has left its place names nobody. */
+        @Nullable
+        CallOrder order;
+
         /** Its latest attempt had an order, and has not failed. */
         private boolean underWay;
 
@@ -147,7 +151,7 @@ final class TagOrder {
                     !leaderKeepsIt || !link.before.place.underWay || predecessors.size() > CallOrder.MOST_PREDECESSORS;
             if (place.held) return true;
         }
-        call.order = leaderKeepsIt ? CallOrder.of(place.number, List.copyOf(predecessors)) : null;
+        place.order = leaderKeepsIt ? CallOrder.of(place.number, List.copyOf(predecessors)) : null;
         if (!leaderKeepsIt) return leadsAConvoy(place);
         place.underWay = true;
         place.wakeSuccessors(false);

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
@@ -13,6 +14,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -187,6 +190,35 @@ class TagOrderTest {
         assertThat(cluster.received(Wire.Request::hasGroup).size()).isLessThan(200);
     }
 
+    /** After a vouch the client keeps the order itself for a moment. The new leader never hears the winner's number. */
+    @Test
+    void aRivalThatLosesInAConvoyNoLongerNamesTheWinner() {
+        KestrelClient client = cluster.connect(0);
+        client.count(Query.ALL);
+        var arrived = new AtomicInteger();
+        cluster.onAppend = group -> arrived.incrementAndGet() <= 2 ? null : cluster.log.append(group);
+        Append sale = Append.of(Event.of("Sold", "seat:A1")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")));
+        var answers = CompletableFuture.supplyAsync(
+                        () -> {
+                            sayThatTheLeaderKeepsOrder(client);
+                            return List.of(
+                                    client.async().append(sale.withKey("winner")),
+                                    client.async().append(sale.withKey("rival")));
+                        },
+                        client.async().executor())
+                .join();
+        FakeCluster.await(() -> arrived.get() == 2);
+
+        cluster.fork(0, Ancestor.Followers.EVERYONE);
+        client.count(Query.ALL);
+
+        assertThat(answers.get(0).join()).isInstanceOf(AppendResult.Committed.class);
+        assertThat(answers.get(1).join()).isInstanceOf(AppendResult.Conflict.class);
+        List<Wire.Request> sent = cluster.received(Wire.Request::hasAppend);
+        assertThat(new CallOrder(sent.get(1).getOrder()).predecessorCount()).isOne();
+        assertThat(sent.get(sent.size() - 1).getOrder()).isEmpty();
+    }
+
     @Test
     void norDoThoseThatAreDeclined() {
         List<AppendResult> answers =
@@ -214,6 +246,13 @@ class TagOrderTest {
                 .toList();
     }
 
+    private static void sayThatTheLeaderKeepsOrder(KestrelClient client) {
+        client.route.heard(
+                client.route.nodes().iterator().next(),
+                Wire.Replies.newBuilder().setKeepsOrder(true).build(),
+                false);
+    }
+
     private static long positionOf(AppendResult answer) {
         return ((AppendResult.Committed) answer).last().value();
     }
@@ -233,12 +272,7 @@ class TagOrderTest {
         Append sale = Append.of(Event.of("Sold", "show:7"));
         return CompletableFuture.supplyAsync(
                         () -> {
-                            client.route.heard(
-                                    client.route.nodes().iterator().next(),
-                                    Wire.Replies.newBuilder()
-                                            .setKeepsOrder(true)
-                                            .build(),
-                                    false);
+                            sayThatTheLeaderKeepsOrder(client);
                             var unused = async.withTimeout(Duration.ofHours(1)).append(sale.withKey("first"));
                             return async.append(sale.withKey("second"));
                         },
