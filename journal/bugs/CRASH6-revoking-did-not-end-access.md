@@ -29,7 +29,14 @@ authorities name them freely, and a voter that lags must follow a leader of whic
 
 **Test.** `ReplicaCertificateTest`, which was seen to end in its expected failure, and `SecureReplicaTest`.
 
-**Cost.** A replica that is to be promoted needs a voter's certificate.
+**Three of our own ways still gave a replica a voter's key.** The chart did so unless `tls.replicasSecretName` was set, and now refuses that. A renewal
+without `--replica` did, and now keeps the role unless the node is named after `--voter`. The guide to a second region asked for one, and now makes it at the promotion.
+Two cases of `HelmChartTest` and `SecureReplicaTest.aRenewalKeeps…` were seen to fail. `SecondRegionGuideTest` follows the new drill.
+
+`kestrel certs` cannot know the role of a new name (`aReplicaThatIsFirstNamedWithoutTheOptionCannotVote`, expected to fail), so its table says which can vote. A replica could
+refuse to start on a voter's certificate. But that takes nothing from a key that exists, and would stop every secured replica that was set up by the guide of `d09e3105`.
+
+**Cost.** A promotion needs `ca.key`. A release of the chart with replicas needs their Secret before it can be upgraded.
 
 **Left.** A certificate without that name stays a voter's, since earlier ones must keep working; only a new authority ends them. `d09e3105` ignores the name. A replica
 checks its clients' tokens itself, so its key can still read, append, change rules and confirm the clock. One that takes over a voter's address can answer for its log in a repair.

@@ -43,7 +43,7 @@ replicas:
 tls:
   # Required. A Secret with tls.crt, tls.key and ca.crt, as cert-manager writes it. All voters share it.
   secretName: ""
-  # The same for the read replicas, from `kestrel certs --replica`. Without it they have the voters' key.
+  # The same for the read replicas, from `kestrel certs --replica`. Required if there are any.
   replicasSecretName: ""
 tokens:
   # Required. A Secret whose key `tokens` is that file of `kestrel certs`.

@@ -132,7 +132,14 @@ volumes:
   {{- $advice := "Set tls.secretName and tokens.secretName, or insecure=true on a network where you trust everyone." }}
   - name: tls
     secret:
-      secretName: {{ $votes | ternary "" .Values.tls.replicasSecretName | default (required $advice .Values.tls.secretName) | quote }}
+      {{- $ofVoters := required $advice .Values.tls.secretName }}
+      {{- if $votes }}
+      secretName: {{ quote $ofVoters }}
+      {{- else if has .Values.tls.replicasSecretName (list "" nil $ofVoters) }}
+      {{- fail "Read replicas must not have the voters' key. Set tls.replicasSecretName to a Secret of their own, from 'kestrel certs --replica'." }}
+      {{- else }}
+      secretName: {{ quote .Values.tls.replicasSecretName }}
+      {{- end }}
       defaultMode: 288 # 0440
       items:
         - {key: ca.crt, path: ca.pem}

@@ -27,7 +27,7 @@ class HelmChartTest extends RealProcessTest {
                 Chart.SECURE,
                 "image=kestrel:1,insecure=true,zones=0,voters.count=1,voters.oneToAMachine=false,idle=true",
                 Chart.SECURE
-                        + ",replicas.count=2,replicas.extraArgs={--fan-out=4},leaderZone=a,seal.hostPath=/run/kestrel"
+                        + ",replicas.count=2,tls.replicasSecretName=r,replicas.extraArgs={--fan-out=4},leaderZone=a,seal.hostPath=/run/kestrel"
                         + ",archive.url=s3://a/b?region=c,archive.secretName=keys,voters.storage.className=fast,podAnnotations.a=b"
                         + ",serviceAccount.annotations.role=r,extraEnv[0].name=A,extraEnv[0].value=b,imagePullSecrets[0].name=c"
                         + ",voters.nodeSelector.disk=nvme,voters.tolerations[0].operator=Exists"
@@ -56,6 +56,8 @@ class HelmChartTest extends RealProcessTest {
                 "image= | Set image",
                 "tls.secretName= | or insecure=true",
                 "tokens.secretName= | or insecure=true",
+                "replicas.count=1 | the voters' key",
+                "replicas.count=1,tls.replicasSecretName=tickets-tls | the voters' key",
                 "insecure=true | unused",
                 "voters.count=2 | count",
                 "voter.count=3 | voter",
@@ -68,7 +70,7 @@ class HelmChartTest extends RealProcessTest {
 
     @Test
     void votersAreSpreadAndEvictedOneAtATimeWithoutCountingReplicas() throws IOException {
-        Chart chart = Chart.with(Chart.SECURE + ",replicas.count=2");
+        Chart chart = Chart.with(Chart.SECURE + ",replicas.count=2,tls.replicasSecretName=r");
         JsonNode voter = chart.spec("StatefulSet", "tickets-voter").path("template");
         JsonNode budget = chart.spec("PodDisruptionBudget", "tickets-voters");
         JsonNode spread = voter.at("/spec/topologySpreadConstraints/0");

@@ -45,8 +45,8 @@ class SecondRegionGuideTest extends RealProcessTest {
     @Test
     void everyAcknowledgedSaleIsKeptOrCanBeExportedAndNoKeptSeatIsSoldAgain() throws IOException {
         terminal = closedAfterwards(new Terminal(dir));
-        terminal.run(
-                "kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3 r1=10.0.1.1 r2=10.0.1.2 r3=10.0.1.3");
+        terminal.run("kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3");
+        terminal.run(guide.take("kestrel certs --cluster tickets --replica"));
         Folders.copy(dir.resolve("secrets"), Files.createDirectories(dir.resolve("etc/kestrel")));
         terminal.run("mkdir -p /backups/tickets /backups/tickets-2");
         terminal.export("KESTREL_CA", "secrets/ca.pem");
@@ -61,6 +61,8 @@ class SecondRegionGuideTest extends RealProcessTest {
 
         replicas.forEach(Job::stop);
         for (String id : List.of("r1", "r2", "r3")) terminal.run(onMachine(id, guide.take("kestrel promote --data")));
+        terminal.run(guide.take("kestrel certs --cluster tickets --voter"));
+        Folders.copy(dir.resolve("secrets"), dir.resolve("etc/kestrel"));
         String kept = guide.block("id ").replaceAll("(?m)^ *(replica-of|archive) .*\n", "");
         List<Job> founders = startThree("r", kept + guide.block("voters "));
         init(guide.take("kestrel init"));

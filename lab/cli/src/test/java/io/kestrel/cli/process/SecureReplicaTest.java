@@ -1,12 +1,15 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.local.LocalNode;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A certificate that cannot vote is enough for a read replica, and for no voter. */
@@ -52,5 +55,28 @@ class SecureReplicaTest extends SecureProcessTest {
                 .succeeded();
 
         assertThat(PromotionFixture.refusalOf(first())).contains("is a read replica's");
+    }
+
+    @Test
+    void aRenewalKeepsItFromVotingUnlessItIsNamedAsAVoter() {
+        assertThat(canVoteAfter("--replica", "r17=127.0.0.1")).isFalse();
+        assertThat(canVoteAfter("r17=127.0.0.1")).isFalse();
+        assertThat(canVoteAfter("--voter", "r17=127.0.0.1")).isTrue();
+        assertThat(canVoteAfter("r17=127.0.0.1")).isTrue();
+    }
+
+    @Test
+    void aReplicaThatIsFirstNamedWithoutTheOptionCannotVote() {
+        assumeFalse(
+                canVoteAfter("n1=127.0.0.1", "r17=127.0.0.1"),
+                "expected failure: a read replica's certificate is a voter's, unless it was made with --replica");
+    }
+
+    private boolean canVoteAfter(String... nodes) {
+        Path out = dir.resolve("certificates");
+        CommandRun.of(Stream.concat(Stream.of("certs", "--cluster=tickets", "--out=" + out), Stream.of(nodes))
+                        .toArray(String[]::new))
+                .succeeded();
+        return !PemFiles.nodeCertificate(out.resolve("r17"), "tickets").isOfAReplica();
     }
 }

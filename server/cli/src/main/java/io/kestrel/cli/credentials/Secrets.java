@@ -69,6 +69,14 @@ public record Secrets(Path dir) {
                 || IPAddress.isValidIPv6(text.replaceFirst("^\\[(.*)]$", "$1"));
     }
 
+    /** Whether the certificate that this folder has for the node is a read replica's, even if it has expired. */
+    public boolean isOfAReplica(String node) {
+        Path file = folderOf(node).resolve(NodeCertificate.CERTIFICATE_FILE);
+        return Files.exists(file)
+                && attempt(() ->
+                        NodeCertificate.isOfAReplica(PemFiles.certificates(file).getFirst()));
+    }
+
     /** Replaces any certificate that the node had. */
     public Path issue(String cluster, String node, Collection<String> hosts, Duration life) {
         return issue(List.of(NodeCertificate.uriOf(cluster)), node, hosts, life);

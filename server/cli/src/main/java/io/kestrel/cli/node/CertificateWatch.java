@@ -64,14 +64,13 @@ final class CertificateWatch {
         requireFit(beganAsAReplicas);
         if (!votes && !beganAsAReplicas)
             LOG.warn(
-                    "Whoever has this read replica's key can speak as a voter. Unless it is to be promoted, give it a certificate from 'kestrel certs --replica'.");
+                    "Whoever has this read replica's key can speak as a voter. Give it a certificate from 'kestrel certs --replica'.");
     }
 
     private void requireFit(boolean isOfAReplica) {
         if (votes && isOfAReplica)
-            throw new StartupException(
-                    "The certificate in " + dir
-                            + " is a read replica's, and this node is a voter. Make it one with 'kestrel certs', without --replica.");
+            throw new StartupException("The certificate in " + dir
+                    + " is a read replica's, and this node is a voter. Make it one with 'kestrel certs --voter'.");
     }
 
     /** Files that cannot be used are tried again each time: they may be half copied, or not yet valid. */

@@ -50,9 +50,11 @@ public final class CertsCommand implements Runnable {
     @Parameters(
             arity = "0..*",
             paramLabel = "ID=HOST[,HOST]",
-            description =
-                    "Each node that votes or may be promoted, and every name or address by which clients reach it.")
-    Map<String, String> voters = new LinkedHashMap<>();
+            description = {
+                "Each voter, and every name or address by which clients reach it.",
+                "A read replica that is renewed so stays one."
+            })
+    Map<String, String> plain = new LinkedHashMap<>();
 
     @Option(
             names = "--replica",
@@ -60,6 +62,13 @@ public final class CertsCommand implements Runnable {
             paramLabel = "ID=HOST[,HOST]",
             description = "The nodes after this are read replicas, whose certificates cannot vote.")
     Map<String, String> replicas = new LinkedHashMap<>();
+
+    @Option(
+            names = "--voter",
+            arity = "1..*",
+            paramLabel = "ID=HOST[,HOST]",
+            description = "The nodes after this can vote, even if they were read replicas.")
+    Map<String, String> voters = new LinkedHashMap<>();
 
     private final Map<String, String> nodes = new LinkedHashMap<>();
 
@@ -69,11 +78,12 @@ public final class CertsCommand implements Runnable {
     @Override
     public void run() {
         require(cluster, Member::isName, "a cluster's name");
+        nodes.putAll(plain);
         nodes.putAll(voters);
         nodes.putAll(replicas);
         if (nodes.isEmpty()) throw CommandFailure.invalid("Name at least one node, as ID=HOST.");
-        if (nodes.size() < voters.size() + replicas.size())
-            throw CommandFailure.invalid("Name each node either before --replica or after it.");
+        if (nodes.size() < plain.size() + voters.size() + replicas.size())
+            throw CommandFailure.invalid("Name each node once: after --replica, after --voter, or before both.");
         if (days < 1) throw CommandFailure.invalid("--days must be 1 or more.");
         nodes.forEach((id, hosts) -> {
             require(id, Member::isName, "a node's id");
@@ -90,6 +100,11 @@ public final class CertsCommand implements Runnable {
             output.note(
                     "Made a new authority in " + out.toAbsolutePath()
                             + ". No existing cluster accepts its certificates: for one of those, give --out that cluster's folder.");
+        plain.forEach((id, hosts) -> {
+            boolean staysAReplica = secrets.isOfAReplica(id);
+            (staysAReplica ? replicas : voters).put(id, hosts);
+            if (staysAReplica) output.note(id + " stays a read replica. To let it vote, name it after --voter.");
+        });
         replicas.forEach(
                 (id, hosts) -> secrets.issueToAReplica(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
         voters.forEach((id, hosts) -> secrets.issue(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
@@ -104,7 +119,10 @@ public final class CertsCommand implements Runnable {
 
     private String describe(Secrets secrets) {
         var table = new Table("FILE", "GIVE IT TO");
-        for (String id : nodes.keySet()) table.add(secrets.folderOf(id), id + " alone, as --tls");
+        for (String id : nodes.keySet())
+            table.add(
+                    secrets.folderOf(id),
+                    id + " alone, as --tls; it " + (replicas.containsKey(id) ? "cannot" : "can") + " vote");
         table.add(secrets.tokens().path(), "every node, as --tokens");
         table.add(secrets.authority(), "every client, as --ca");
         for (Grant grant : Grant.values())

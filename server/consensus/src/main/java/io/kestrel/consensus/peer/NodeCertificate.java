@@ -107,7 +107,7 @@ public final class NodeCertificate {
         return isOfAReplica(chain.getFirst());
     }
 
-    static boolean isOfAReplica(X509Certificate certificate) {
+    public static boolean isOfAReplica(X509Certificate certificate) {
         try {
             return hasUri(certificate, REPLICA_URI);
         } catch (CertificateParsingException _) {
