@@ -47,3 +47,6 @@ The claims brought a wrong answer of their own, which an independent check found
 stored. If the first trace then comes again, to a node of `d09e3105`, it is declined as abandoned. That takes three attempts and
 stores nothing twice, so the claims stay. `aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend` is expected to fail. The fix
 to try is for a retry that finds one claim to take that key.
+
+**The claims stopped every such append in entry format 1,** which has no closed keys, as a reading of the fix suspected. There an attempt now claims nothing, as before.
+`anAppendNeedsNoClaimInAFormatThatHasNoClosedKeys` was seen to fail, on the store in memory. By reading, claims spend none of a token's rate, which is charged once for a call.

@@ -134,6 +134,16 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
+    void anAppendNeedsNoClaimInAFormatThatHasNoClosedKeys() {
+        Uma.Event sale = sold().clearMetadata().build();
+        store.entryFormat = EntryFormat.EVENTS_ONLY;
+
+        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "1")))).isOne();
+        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "2")))).isOne();
+        assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
     void aSaleThatThePreviousReleaseDeclinedStaysDeclinedUnderAnotherTraceUntilItIsDecidedAgain() {
         Uma.Event sale = sold().clearMetadata().build();
         store.close(

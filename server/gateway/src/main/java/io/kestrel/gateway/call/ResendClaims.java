@@ -28,6 +28,8 @@ record ResendClaims(Call call, String family, String id, String untraced) {
      */
     String choose(String wanted, boolean isUpgraded) {
         List<String> claimed = claimed(Consistency.ANY);
+        // That format has no closed keys, and so no claims.
+        if (claimed.isEmpty() && call.entryFormat() == EntryFormat.EVENTS_ONLY) return wanted;
         if (!isUpgraded && claimed.stream().allMatch(wanted::equals)) {
             claim(wanted);
             claimed = claimed(Consistency.FRESH);
