@@ -38,3 +38,15 @@ something up:
 | A scoped token may be first only with UUIDs and its `--own-keys` | Every scoped program that chooses keys stops at the upgrade. An order's UUID can still be read and used. |
 | Only `abandon` is restricted | Nothing is gained: an append with a past deadline closes the key too, and any other uses it up. |
 | A prefix belongs to the scope that first commits under it | `order-17-mail` is refused, and a hostile token can take prefixes first. |
+
+**No safe default exists within the contract.** Take a mailer with only a scope of types, and an unused key K. In one run K is the mailer's own choice. In
+another it is the key that the shop is going to choose. Until the shop sends it, the two runs have the same requests, tokens and log, so any store answers the
+mailer's append with K alike in both.
+
+- If it refuses, a scoped writer cannot choose its keys. The contract's own `token add mailer` allows that, as `d09e3105` did. Nor could its successor settle an append that is in doubt.
+- If it commits, K is applied. A key is applied at most once, from any client, so the shop's append must fail. Keys of each token's, scope's or type's own break
+  just that: a decision that is repeated with a new token, and this time appends another type, would be applied twice.
+
+The same holds for `abandon` and a past deadline, so guarding only those gains nothing. Only something that tells the runs apart can help. That is a declaration,
+which `--own-keys` is, or a key that cannot be guessed, which our clients make by default. `aScopedWriterChoosesItsKeysAndEachIsThenUsedUpForEveryone` pins both premises.
+Making `token add` demand the declaration was weighed too. It would stop every script that replaces a token, and a node of `d09e3105` grants nothing to such a line.

@@ -40,7 +40,7 @@ heap. Beyond 64 MiB they now lie in nameless files in the data folder, with a ch
 parts have 512 KiB, since a scan or a merge holds one of each table.
 
 A small replica followed 625 MiB of rules with a peak of 233 MiB. `SmallReplicaTest.oneFollowsMoreRulesThanItHasMemory` has
-half as many. It was not run without the fix, and nobody ran gigabytes.
+half as many. If nothing is spilled it fails, with a peak of 481 MiB. Nobody ran gigabytes.
 
 A spilled rule costs a read of a file each time that it is asked for. On a full disk the rules stay in memory. An index that
 `d09e3105` wrote keeps its parts of 64 MiB until the rules change, and a scan holds one for each table that has them.

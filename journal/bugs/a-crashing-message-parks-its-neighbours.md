@@ -32,6 +32,7 @@ alternate (`otherMessagesHaveATurnBetweenLoneAttempts`, seen to fail).
 
 **What is left.** Whatever is in the process when it dies is handled again, and loses an attempt, though not its last. A message is parked if
 its lone attempt dies too, of a second kill or of another consumer's ordinary message in that process.
+One consumer's lone attempt holds up those of the others, and their keys, for at most its own `ackWithin`. By reading, their other messages go on.
 
 **Tests.** `DispatcherTest.aMessageThatKillsItsWorkersIsParkedAlone`, and the two after it.
 `aMessageThatKillsItsWorkerSlowlyIsParkedAlone` fails if a last attempt shares its turn.

@@ -92,7 +92,7 @@ All were found by reading, except the last.
   always passed for a change between two heads. An opinion now names its head, and it is a dispute if the leader had the
   same rules there. `DisputedIndexTest.aLeaderWhoseIndexLacksARuleIsAuditedToo` was seen to fail. An opinion has 16 bytes more.
 - **One token's slow questions could fill the room for all unanswered ones.** Quick ones now have their own, and a token may
-  hold only as much as is free. `ConfirmerTest` needs the new constructor, and was not seen to fail.
+  hold only as much as is free. `ConfirmerTest` fails if all tokens share one room.
 - **A burst with nothing behind it was shed,** so `FrontsTest` had been made to resend. Findings that are sent back now pass
   through the fair queue, and counted there as new work. They no longer do, and the test resends nothing.
   `FairPoolTest.aBurstIsNotShed…` was seen to fail.

@@ -39,7 +39,8 @@ confirms in the node's place (`Confirm`), if its receive says that it will. All 
 
 **What is left.** If the confirmation arrives, and its answer and the giving back are both lost, an attempt is counted. No further message
 can rule that out. A worker's last attempt is then [made again](a-crashing-message-parks-its-neighbours.md). A caller over HTTP or
-gRPC that does not confirm is counted as before.
+gRPC that does not confirm is counted as before (`RunningHandlersTest.aLostAnswerCosts…`, expected to fail). Its lost answer and its crash
+look the same, so not counting the one would never park the other.
 
 **Tests.** `DeliveryTest` runs the dispatcher against a model, with dying and lagging nodes, lost confirmations and changes of leader.
 Also `ConsumerHandOverTest`, and `check_workers.py` under `WorkersTest`.

@@ -45,7 +45,15 @@ A `concurrency` of 1 stays strict, since such a handler may not be safe to run t
 **An independent check of these fixes** found two more things. An append with the receipt ended its handler, so the key's next message
 began elsewhere while it still ran. Now only the worker's `ack` does, which costs each message on a busy key a round trip more
 (`RunningHandlersTest`, seen to fail). And confirmations used up a token's rate, so they are free
-(`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`, seen to fail). By reading, a list that the network has delayed past an election can pass for complete.
+(`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`, seen to fail).
+
+**Three expected failures** in `RunningHandlersTest` show what is left.
+
+| Overlap | Why it stays |
+|---|---|
+| After 15 s of silence | A frozen worker and a dead one send the same. Waiting for either stops the key at each crash, and a frozen handler cannot be stopped from outside. |
+| After parking | The contract says that parking lets later messages go. `strict` is the other choice. |
+| A list that was delayed past an election, and comes before the worker's next | The leader cannot tell its age. It could count only a list that echoes its own answer. That is a field in both protocols and three clients, and a second more after each election. Not built. |
 
 **Seen to fail.** `WorkersTest` fails for each client without its busy keys, and `handlersThatHangGiveUpTheirPlaces` without the extra places.
 `aJavaHandlerThatHangsIsPassedOver` fails if keys never expire.

@@ -127,6 +127,22 @@ class ScopeLeaksTest extends SecureProcessTest {
                 "expected failure: a scoped writer can close an unused key that no token has reserved");
     }
 
+    /** Why no default can keep a key for a service that has not reserved it: the first two calls are those of a sound mailer. */
+    @Test
+    void aScopedWriterChoosesItsKeysAndEachIsThenUsedUpForEveryone() {
+        String ofTheMailer = startWithAMailer();
+        KestrelClient mailer = clientWith(() -> ofTheMailer);
+        committed(mailer.append(Append.of(Event.of("MailSent")).withKey("order-17")));
+        assertThat(mailer.abandon("order-18")).isInstanceOf(AppendResult.Declined.class);
+
+        assertThat(client().append(sale("A1", "ada").withKey("order-17")))
+                .isInstanceOfSatisfying(
+                        AppendResult.Invalid.class,
+                        invalid -> assertThat(invalid.kind()).isEqualTo(AppendResult.Invalid.Kind.KEY_REUSED));
+        assertThat(client().append(Append.of(Event.of("MailSent")).withKey("order-18")))
+                .isInstanceOf(AppendResult.Declined.class);
+    }
+
     private String startWithAMailer() {
         startSecure(1);
         return addToken("mailer", "rules", "--append-types", "Mail*", "--read-types", "MailSent");

@@ -1,6 +1,7 @@
 package io.kestrel.node.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Query;
@@ -162,6 +163,68 @@ class RunningHandlersTest {
         world.acknowledge(worker.jobs.getFirst().lease);
         world.pass(0);
         assertThat(world.deal(9)).hasSize(1);
+    }
+
+    @Test
+    void aFrozenWorkersHandlerKeepsItsKey() {
+        var world = withTwoMessagesOfAKey(BY_FAN);
+        new Worker(world, 1).receive(1, 0);
+
+        for (int second = 0; second < 31; second++) world.pass(1);
+
+        assumeFalse(dealsTheSecond(world), "expected failure: a handler overlaps once its worker is silent for 15 s");
+    }
+
+    @Test
+    void aHandlerKeepsItsKeyOnceItsMessageIsParked() {
+        var world = withTwoMessagesOfAKey(BY_FAN.maxAttempts(1));
+        var worker = new Worker(world, 1);
+        for (int second = 0; second < 40 && world.parked.isEmpty(); second++) {
+            worker.receive(1, 0);
+            world.pass(1);
+            world.commitAll();
+        }
+
+        assertThat(world.parked).hasSize(1);
+        assumeFalse(dealsTheSecond(world), "expected failure: a handler overlaps once its message is parked");
+    }
+
+    @Test
+    void aListThatWasDelayedPastAnElectionIsNotTakenForComplete() {
+        var world = withTwoMessagesOfAKey(BY_FAN);
+        var worker = new Worker(world, 1);
+        worker.receive(1, 0);
+        world.changeLeader();
+
+        world.dispatcher.confirm(worker.name, List.of(), world.nowNanos);
+
+        assumeFalse(dealsTheSecond(world), "expected failure: a new leader takes a worker's delayed list for complete");
+    }
+
+    @Test
+    void aLostAnswerCostsAWorkerThatDoesNotConfirmNoAttempt() {
+        var world = withTwoMessagesOfAKey(BY_FAN);
+        // Its node confirms for it.
+        world.deal(1);
+
+        world.pass(31);
+
+        assumeFalse(
+                world.deal(1).getFirst().attempt() > 1,
+                "expected failure: a worker that does not confirm loses an attempt with a lost answer");
+    }
+
+    private static DispatcherSimulation withTwoMessagesOfAKey(ConsumerDefinition consumer) {
+        var world = new DispatcherSimulation(consumer, 1 << 20);
+        world.append(1, false, "fan:ada");
+        world.append(1, false, "fan:ada");
+        world.feed(10);
+        return world;
+    }
+
+    private static boolean dealsTheSecond(DispatcherSimulation world) {
+        world.workOff(_ -> true);
+        return !world.unacknowledged.contains(world.log.lastKey());
     }
 
     @Test
