@@ -16,9 +16,28 @@ over larger messages. A call that finds nothing else is refused with that messag
 **A stuck key's backlog came back in through its messages' other keys,** as an independent check saw on a small leader. A refill asked only
 whether its own key's line was long, and now asks of each (`aStuckKeysBacklogDoesNotComeBackInThroughItsMessagesOtherKeys`).
 
-**What is left.** Stuck keys themselves can fill a share (`aFreeKeyFlowsHoweverManyOthersAreStuck`, expected to fail). To mend that, parked
-and delayed messages would have to leave memory with their failures and due times, and the frontier look each new key up in the index.
-That was not tried.
-
 **Tests.** `DeliveryTest` and `ConsumerHandOverTest`. **Cost.** Eight bytes in the progress row, which entry format 4 ignores.
 Their cases fail without the deferring of backlogs, the size in a call, and the refill's look at every key.
+
+## Stuck keys themselves filled a share
+
+A strict consumer kept each parked message in memory, and a deferral for every key behind it. With 64 KB it stood still after 138.
+
+**Fix.** Once those crowd it, the parked messages become deferrals too (`HeldMessages`), and all deferrals go back to the index, as for a leader that has no room for
+them. No new row is needed: a refill stops at a message that has a parked row. The frontier looks up each key that it meets. Every eviction, replay and discard is
+followed by a wait for the index, so no refill rests on an old parked row.
+
+| Option | Verdict |
+|---|---|
+| Hashes or packed keys in memory | Only a larger bound. |
+| The loader's passes over all deferrals, after each acknowledgement | A busy key would get 256 messages for each pass over all stuck ones. So `FreedKeys` names those to look at, and a pass follows only if that overflows. |
+| The same for every crowded consumer | One that is merely behind on a busy key would read the whole log ahead, and its `position` would stand still. |
+
+**Tests.** `StuckKeysTest`, and `ConsumerMemoryTest.aStrictConsumerReadsOnPastMoreParkedKeysThanItHasMemoryFor`. All six fail without the eviction. Seed 1491 of the seeded
+one found that the first threshold left a tiny share clogged. It has passed 4,000 seeds since.
+
+**Cost.** It needs entry format 5, since `d09e3105` would deliver an evicted message. While the deferrals are in the index, each key of each message costs two look-ups,
+a step that changes a deferral waits for its commit, and `position` stands still. Not measured.
+
+**What is left.** Messages that wait for a retry still fill a share, until they succeed or are parked (`aFreeKeyFlowsHoweverManyOthersWaitToBeTriedAgain`, expected to fail).
+Evicting them needs a row for their failures, and an index of due times. So do a strict consumer's parked messages that have no order key, by which a refill could find them.

@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The most consumers, with the longest order keys and the largest queries, on the smallest nodes. */
@@ -96,6 +97,60 @@ class ConsumerMemoryTest extends RealProcessTest {
             // A small node may refuse so large an answer.
         }
         requireEveryNodeToServe(kestrel);
+    }
+
+    /** Its share is that of one of a hundred, and holds about forty messages. */
+    @Test
+    void aStrictConsumerReadsOnPastMoreParkedKeysThanItHasMemoryFor() {
+        start(options(1).customise(ConsumerMemoryTest::small));
+        KestrelClient kestrel = client();
+        for (String name : NAMES)
+            kestrel.consumers()
+                    .put(ConsumerDefinition.of(name, Query.ofTypes("Sold"))
+                            .orderBy("k")
+                            .strict(true)
+                            .maxAttempts(1)
+                            .ackWithin(Duration.ofHours(1)));
+        List<Position> first = appendToEachOf(kestrel, 300);
+        List<Position> second = appendToEachOf(kestrel, 300);
+        assertThat(settle(kestrel, 300, Nack.failed("no", Duration.ZERO))).hasSameElementsAs(first);
+
+        for (int run = 0; run < 2; run++) {
+            append(kestrel, List.of("k0"));
+            Position free = append(kestrel, List.of("k-free"));
+            assertThat(settle(kestrel, 1, null)).containsExactly(free);
+            cluster.stopAll();
+            cluster.startAll();
+            cluster.awaitReady();
+        }
+
+        kestrel.consumers().discard("c0", first.get(1));
+        assertThat(settle(kestrel, 1, null)).containsExactly(second.get(1));
+        assertThat(kestrel.consumers().replay("c0")).isEqualTo(299);
+        List<Position> handled = settle(kestrel, 600, null);
+        assertThat(handled).doesNotHaveDuplicates().doesNotContain(first.get(1), second.get(1));
+        for (int key = 2; key < 300; key++) assertThat(handled).containsSubsequence(first.get(key), second.get(key));
+        assertThat(kestrel.consumers().list().getFirst().lagEvents()).isZero();
+    }
+
+    private static List<Position> appendToEachOf(KestrelClient kestrel, int keys) {
+        return IntStream.range(0, keys)
+                .mapToObj(key -> append(kestrel, List.of("k" + key)))
+                .toList();
+    }
+
+    /** Acknowledges so many messages of the first consumer, or gives them back. */
+    private List<Position> settle(KestrelClient kestrel, int messages, @Nullable Nack nack) {
+        List<Position> settled = new ArrayList<>();
+        await(messages + " messages", () -> {
+            for (ConsumerMessage message : kestrel.consumers().receive("c0", 100, Duration.ofSeconds(1))) {
+                settled.add(message.position());
+                if (nack == null) kestrel.consumers().ack("c0", List.of(message.receipt()));
+                else kestrel.consumers().nack("c0", List.of(message.receipt()), nack);
+            }
+            return settled.size() >= messages;
+        });
+        return settled;
     }
 
     /** The previous release puts the deferrals of all consumers that are in use into one batch. */

@@ -36,7 +36,7 @@ final class ActiveConsumer {
     private final ConsumerDefinition firstDefinition;
     private final Lock lock;
     private final ChangeLog changes;
-    private final BooleanSupplier keepsDelays;
+    private final BooleanSupplier writesFormat5;
     private final BooleanSupplier mayRunAlone;
     private final MessageFinder finder;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -59,10 +59,10 @@ final class ActiveConsumer {
             Lock lock,
             AppliedLog applied,
             ChangeLog changes,
-            BooleanSupplier keepsDelays,
+            BooleanSupplier writesFormat5,
             BooleanSupplier mayRunAlone) {
         this.mayRunAlone = mayRunAlone;
-        this.keepsDelays = keepsDelays;
+        this.writesFormat5 = writesFormat5;
         this.name = consumer.definition().name();
         this.rows = new ConsumerRows(consumer.id());
         this.firstDefinition = consumer.definition();
@@ -75,7 +75,7 @@ final class ActiveConsumer {
 
     /** Hands its dispatcher's changes to the next batch. */
     void record(Dispatcher source) {
-        List<OpenMessage> settled = source.takeChanges(rows.writer(changes::add, keepsDelays.getAsBoolean()));
+        List<OpenMessage> settled = source.takeChanges(rows.writer(changes::add, writesFormat5.getAsBoolean()));
         changes.onCommit(() -> {
             source.committed(settled);
             deal();
@@ -148,12 +148,12 @@ final class ActiveConsumer {
     boolean step(IndexView view) {
         if (!(dispatcher instanceof Dispatcher target && loader instanceof StateLoader stored)) return open(view);
         giveKeys(target, view);
-        boolean more = !stored.isDone() && stored.step(new StoredState(target, view));
+        boolean more = stored.step(new StoredState(target, view));
         hasLoadedWhatFits |= !more || stored.hasAllMessages();
         more |= giveHandlersKeys(target, view);
         if (locked(() -> unparked.isPassedBy(view) && target.wantsToReplay())) goOnWithReplay(target, view);
         if (stored.isDone()) Dealer.runHolding(lock, target::unclog);
-        more |= refill(target, view);
+        more |= refill(target, stored, view);
         return advance(target, view) || more;
     }
 
@@ -198,16 +198,14 @@ final class ActiveConsumer {
         });
     }
 
-    private boolean refill(Dispatcher target, IndexView view) {
-        long dueNanos = System.nanoTime() + MessageFinder.STEP_NANOS;
+    private boolean refill(Dispatcher target, StateLoader stored, IndexView view) {
+        var state = new StoredState(target, view);
         while (locked(() -> Optional.ofNullable(target.keyToRefill())).orElse(null) instanceof String key) {
-            MessageFinder.Found found =
-                    finder.search(view, key, target.deferredFrom(key) - 1, target.frontier(), Dispatcher.LONGEST_LINE);
-            boolean isTimeUp = locked(() -> {
-                target.refill(key, found.messages(), found.searchedThrough());
-                return System.nanoTime() - dueNanos > 0;
-            });
-            if (isTimeUp) return true;
+            if (stored.mayRefill(key, state)) {
+                MessageFinder.Found found = state.search(key, target.deferredFrom(key) - 1, target.frontier());
+                Dealer.runHolding(lock, () -> target.refill(key, found.messages(), found.searchedThrough()));
+            }
+            if (state.isTimeUp()) return true;
         }
         return false;
     }
@@ -232,7 +230,7 @@ final class ActiveConsumer {
         if (rows.parked(view, position - 1, position, 1).isEmpty()) return () -> 0;
         MessageOutline message = finder.outline(view, new long[] {position}).getFirst();
         return () -> {
-            if (!(discards ? target.discard(position) : target.replay(message) || target.replayLater(position)))
+            if (!(discards ? target.discard(message) : target.replay(message) || target.replayLater(position)))
                 throw new UnavailableException(
                         "the consumer holds all the messages that it may; settle its oldest ones first",
                         Duration.ofSeconds(1));
@@ -302,6 +300,21 @@ final class ActiveConsumer {
         @Override
         public MessageFinder.Found search(String key, long after, long through) {
             return finder.search(view, key, after, through, Dispatcher.LONGEST_LINE);
+        }
+
+        @Override
+        public MessageFinder.@Nullable Found searchAfter(long frontier) {
+            return frontier < view.head() ? finder.search(view, null, frontier, view.head(), EVENTS_A_STEP) : null;
+        }
+
+        @Override
+        public boolean isParked(long position) {
+            return !rows.parked(view, position - 1, position, 1).isEmpty();
+        }
+
+        @Override
+        public boolean mayEvict() {
+            return writesFormat5.getAsBoolean();
         }
 
         @Override

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The next message on an order key goes out only once the settling of the last has {@linkplain #committed committed}. Otherwise a
  * new leader could deliver the earlier one after it.
  *
- * <p>A {@link StateLoader} first gives it the stored state, as its {@link MemoryShare} allows. Until it has all, the frontier rests.
+ * <p>A {@link StateLoader} first gives it the stored state, as its {@link MemoryShare} allows. Until it has all, the frontier rests,
+ * unless parked messages hold keys. Those can be any number, so it then leaves them and all deferrals to the index.
  */
 final class Dispatcher {
     /** More messages than this on one key are deferred. */
@@ -66,6 +67,8 @@ final class Dispatcher {
     /** The BLOCKED messages that {@linkplain #mayDefer a deferral could stand for}. */
     private final TreeSet<OpenMessage> deferrable = new TreeSet<>(Comparator.comparingLong(each -> each.position));
 
+    private final HeldMessages held = new HeldMessages();
+    private final FreedKeys freed = new FreedKeys();
     private final OrderKeys keys = new OrderKeys();
     private final MemoryShare share = new MemoryShare(keys);
     private final LoneAttempts lone = new LoneAttempts();
@@ -86,9 +89,15 @@ final class Dispatcher {
     /** The rest of the page that is being restored. */
     private final ArrayDeque<StateChanges.Entry> unrestored = new ArrayDeque<>(0);
 
-    private final long storedSettledThrough;
+    private long storedSettledThrough;
+    private long lastRestored;
     private boolean hasAllMessages;
     private boolean hasAllDeferrals;
+    /** The next message goes alone, and only all deferrals can show that its turn has come. */
+    private boolean awaitsAllDeferrals;
+
+    private boolean isEvicting;
+    private boolean hasUnparkedEvicted;
 
     // What the log does not know yet.
     private final Set<Long> changedPages = new LinkedHashSet<>();
@@ -145,6 +154,7 @@ final class Dispatcher {
             if (!(share.restored.admit(outline) instanceof OpenMessage message)) return;
             StateChanges.Entry stored = unrestored.remove();
             open.put(message.position, message);
+            lastRestored = message.position;
             message.failures = stored.failures();
             // The log does not say how its attempts failed.
             message.isSuspect = hasFailedOften(message);
@@ -173,13 +183,64 @@ final class Dispatcher {
         while (isClogged() && unrecordedBytes() < ChangeLog.BACKLOG_BYTES) {
             // Until it has all deferrals, they go straight to the log.
             if (hasAllDeferrals && !share.hasRoomToDefer(deferrable.last().outline)) return;
-            OpenMessage message = deferrable.removeLast();
-            if (!keys.withdraw(message)) continue;
-            open.remove(message.position);
-            share.release(message);
-            defer(message.outline);
-            record(message);
+            evict(deferrable.removeLast());
         }
+    }
+
+    private void evict(OpenMessage message) {
+        if (!keys.withdraw(message)) return;
+        open.remove(message.position);
+        share.release(message);
+        defer(message.outline);
+        record(message);
+    }
+
+    boolean hasParkedKeys() {
+        return definition.strict() && parked > 0;
+    }
+
+    /** Whether parked messages, and what waits for them, keep out other keys' messages. */
+    boolean wantsToEvict() {
+        if (isEvicting) return true;
+        if (!hasParkedKeys() || ready.backlog() > 0) return false;
+        if (!hasAllDeferrals) return !held.isEmpty() && share.isCrowdedByParking(held.heapBytes());
+        return share.isCrowdedByParking(held.heapBytes())
+                || (isClogged() && !share.hasRoomToDefer(deferrable.last().outline));
+    }
+
+    /** Evicts some parked messages, after all that wait. It has the precondition of {@link #unclog}. */
+    void evictParked() {
+        check(!hasAllDeferrals, "a refill could find a message that the index does not show as parked yet");
+        while (!held.isEmpty() && unrecordedBytes() < ChangeLog.BACKLOG_BYTES)
+            evict(deferrable.isEmpty() ? held.removeFirst() : deferrable.removeLast());
+        isEvicting = !held.isEmpty();
+    }
+
+    /** Whether an evicted message has been replayed or discarded since the last call. */
+    boolean takeUnparkedEvicted() {
+        boolean was = hasUnparkedEvicted;
+        hasUnparkedEvicted = false;
+        return was;
+    }
+
+    /** From now on the index has the deferrals, and it has them only until {@link #evictDeferrals}. */
+    void giveUpDeferrals() {
+        isEvicting = wantsToEvict();
+        storedSettledThrough = progress().settledThrough();
+        hasAllDeferrals = false;
+    }
+
+    /** With the lock, as all else. Only a strict consumer's are tracked. */
+    FreedKeys freedKeys() {
+        return freed;
+    }
+
+    private void onFreed(String key) {
+        if (definition.strict()) freed.add(key, share.roomForFreedKeys());
+    }
+
+    long roomForEvictedDeferrals() {
+        return share.roomForEvictedDeferrals();
     }
 
     /** Defers a stored message that is not open yet. It must be the last that it {@link #mayDefer}. */
@@ -204,7 +265,11 @@ final class Dispatcher {
         check(hasAllMessages, "a deferred message could pass an open one");
         stored.forEach(keys::restore);
         hasAllDeferrals = areAll;
-        mustRecord |= areAll && progress().settledThrough() != storedSettledThrough;
+        if (!areAll) return;
+        stored.keySet().forEach(keys::refillIfFree);
+        freed.clear();
+        awaitsAllDeferrals = false;
+        mustRecord |= progress().settledThrough() != storedSettledThrough;
     }
 
     boolean hasUnrecordedDeferrals() {
@@ -213,7 +278,7 @@ final class Dispatcher {
 
     void evictDeferrals() {
         check(!hasAllDeferrals, "the frontier could move past a deferred key");
-        keys.evictDeferrals();
+        keys.evictDeferrals(this::onFreed);
     }
 
     /** See {@link MemoryShare#resize}. It takes on at most twice {@code mostBytes}, and the slack. */
@@ -235,6 +300,7 @@ final class Dispatcher {
 
     void giveKeys(MessageOutline whole) {
         share.giveKeys(whole);
+        if (open.get(whole.first()) instanceof OpenMessage message && message.state == State.HELD) held.add(message);
     }
 
     /** The position of a message that a handler is still at, or zero. Nothing is dealt until it has been given that one's keys. */
@@ -264,17 +330,32 @@ final class Dispatcher {
     }
 
     boolean wantsMore() {
-        return hasAllDeferrals && ready.backlog() < READ_AHEAD && share.found.isOpen() && !share.returning.isAwaited();
+        return hasAllDeferrals && hasRoomToAdvance();
+    }
+
+    boolean hasRoomToAdvance() {
+        return !awaitsAllDeferrals
+                && ready.backlog() < READ_AHEAD
+                && share.found.isOpen()
+                && !share.returning.isAwaited();
     }
 
     /** Takes as many as it has room for. They are all the messages between the frontier and {@code searchedThrough}. */
     void advance(List<MessageOutline> found, long searchedThrough) {
+        check(hasAllDeferrals, "the frontier could move past a deferred key");
+        advance(found, searchedThrough, Set.of());
+    }
+
+    /** @param deferredInIndex those of the messages' keys whose deferrals only the index has */
+    void advance(List<MessageOutline> found, long searchedThrough, Set<String> deferredInIndex) {
         for (MessageOutline message : found) {
             check(message.first() > frontier, "message %d is not beyond the frontier at %d", message.first(), frontier);
-            if (mustDefer(message)) {
-                if (!share.found.isOpen() || !share.found.admitsDeferralOf(message)) return;
+            awaitsAllDeferrals = message.goesAlone() && !hasAllDeferrals;
+            if (awaitsAllDeferrals) return;
+            if (mustDefer(message, deferredInIndex)) {
+                if (!share.found.isOpen() || (hasAllDeferrals && !share.found.admitsDeferralOf(message))) return;
                 for (String key : message.orderKeys()) {
-                    if (!keys.isDeferred(key)) keys.deferFrom(key, message.first());
+                    if (!keys.isDeferred(key) && !deferredInIndex.contains(key)) keys.deferFrom(key, message.first());
                 }
             } else if (!enter(message, share.found)) {
                 return;
@@ -285,9 +366,9 @@ final class Dispatcher {
         frontier = Math.max(frontier, searchedThrough);
     }
 
-    private boolean mustDefer(MessageOutline message) {
+    private boolean mustDefer(MessageOutline message, Set<String> deferredInIndex) {
         for (String key : message.orderKeys()) {
-            if (keys.isDeferred(key) || isLong(key)) return true;
+            if (keys.isDeferred(key) || deferredInIndex.contains(key) || isLong(key)) return true;
         }
         return false;
     }
@@ -305,6 +386,15 @@ final class Dispatcher {
 
     boolean wantsRefill(String key) {
         return keys.wantsRefill(key);
+    }
+
+    void refillIfFree(String key) {
+        keys.refillIfFree(key);
+    }
+
+    /** Its next message is parked. */
+    void skipRefill(String key) {
+        keys.wantRefill(key, false);
     }
 
     boolean hasRoomToRefill() {
@@ -631,7 +721,7 @@ final class Dispatcher {
         return parked;
     }
 
-    /** A strict consumer's parked messages are open anyway. */
+    /** A strict consumer's parked messages are open or deferred anyway. */
     boolean hasRoomToReplay() {
         return definition.strict() || (hasAllMessages && share.returning.isOpen());
     }
@@ -650,11 +740,14 @@ final class Dispatcher {
     boolean replay(MessageOutline outline) {
         if (definition.strict()) {
             if (isUnrestored(outline.first())) return false;
-            OpenMessage message = held(outline.first());
-            message.failures = 0;
-            message.isSuspect = false;
-            move(message, State.READY);
-            record(message);
+            if (held(outline.first()) instanceof OpenMessage message) {
+                message.failures = 0;
+                message.isSuspect = false;
+                move(message, State.READY);
+                record(message);
+            } else {
+                freeKeysOfEvicted(outline);
+            }
         } else {
             if (!hasAllMessages || !enter(outline, share.returning)) return false;
             unsettledEvents += outline.events().count();
@@ -676,22 +769,37 @@ final class Dispatcher {
     }
 
     /** Like {@link #replay}. */
-    boolean discard(long position) {
+    boolean discard(MessageOutline outline) {
+        long position = outline.first();
         if (definition.strict()) {
             if (isUnrestored(position)) return false;
-            giveUp(held(position));
+            if (held(position) instanceof OpenMessage message) {
+                giveUp(message);
+            } else {
+                handlers.onGivenUp(position);
+                unsettledEvents -= outline.events().count();
+                for (String key : outline.orderKeys()) keys.deferFrom(key, outline.last() + 1);
+                freeKeysOfEvicted(outline);
+            }
         }
         unpark(position);
         return true;
     }
 
-    private boolean isUnrestored(long position) {
-        return !hasAllMessages && !open.containsKey(position);
+    private void freeKeysOfEvicted(MessageOutline outline) {
+        check(!outline.orderKeys().isEmpty(), "a strict consumer has let go of a parked message");
+        outline.orderKeys().forEach(this::onFreed);
+        hasUnparkedEvicted = true;
     }
 
-    private OpenMessage held(long position) {
-        OpenMessage message = Objects.requireNonNull(open.get(position));
-        check(message.state == State.HELD, "a strict consumer has let go of a parked message");
+    private boolean isUnrestored(long position) {
+        return !hasAllMessages && position > lastRestored;
+    }
+
+    /** Null if that parked message is evicted. */
+    private @Nullable OpenMessage held(long position) {
+        OpenMessage message = open.get(position);
+        check(message == null || message.state == State.HELD, "a strict consumer has let go of a parked message");
         return message;
     }
 
@@ -757,6 +865,10 @@ final class Dispatcher {
             share.release(message);
             departures++;
             keys.leave(message, this::release);
+            if (hasAllDeferrals) continue;
+            for (String key : message.outline.orderKeys()) {
+                if (keys.lineLength(key) == 0) onFreed(key);
+            }
         }
     }
 
@@ -802,7 +914,8 @@ final class Dispatcher {
                 postponed.remove(message);
             }
             case SPENT -> spent.remove(message);
-            case READY, HELD, SETTLING -> {}
+            case HELD -> held.remove(message);
+            case READY, SETTLING -> {}
         }
         message.state = next;
         switch (next) {
@@ -811,7 +924,8 @@ final class Dispatcher {
             }
             case DELAYED -> timers.add(message);
             case SPENT -> spent.add(message);
-            case BLOCKED, LEASED, HELD, SETTLING -> {}
+            case HELD -> held.add(message);
+            case BLOCKED, LEASED, SETTLING -> {}
         }
     }
 

@@ -62,6 +62,21 @@ final class MemoryShare {
         return heapBytes() >= (isHalfFull() ? mostBytes - mostBytes / 4 : mostBytes);
     }
 
+    /** Whether it is crowded by so much of parked messages, or by the deferrals behind them. One deferral always comes back. */
+    boolean isCrowdedByParking(long heldBytes) {
+        return isCrowded()
+                && (heldBytes > mostBytes / 4 || (keys.deferredBytes() > mostBytes / 2 && keys.deferredCount() > 1));
+    }
+
+    /** So few deferrals do not crowd it again at once. */
+    long roomForEvictedDeferrals() {
+        return mostBytes / 4;
+    }
+
+    long roomForFreedKeys() {
+        return mostBytes / 4 + SLACK_BYTES;
+    }
+
     /** Whether the deferrals would fit the share with those of this message. */
     boolean hasRoomToDefer(MessageOutline outline) {
         return keys.deferredBytes() + bytesToDefer(outline) <= mostBytes;

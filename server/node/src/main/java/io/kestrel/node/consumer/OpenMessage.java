@@ -10,6 +10,7 @@ package io.kestrel.node.consumer;
  * LEASED  -> DELAYED    it was given back with a delay, after which it is READY
  * LEASED  -> SETTLING   it was acknowledged or parked. It keeps its order keys until that has committed, and is then forgotten.
  * LEASED  -> HELD       a strict consumer has parked it. It keeps its order keys, and is READY once it is replayed.
+ * HELD    -> gone       it is {@linkplain HeldMessages evicted}. Once it is replayed, a refill brings it in again.
  * any     -> SPENT      in place of READY or DELAYED, if maxAttempts has been lowered to its failures. It is about to be parked.
  * </pre>
  */

@@ -96,12 +96,20 @@ final class OrderKeys {
     /** Takes a deferral as the log has it. */
     void restore(String key, long position) {
         set(key, position);
-        wantRefill(key, position != 0 && lineLength(key) == 0);
     }
 
-    /** Leaves them to the log, which must have them all. */
-    void evictDeferrals() {
+    void refillIfFree(String key) {
+        wantRefill(key, isDeferred(key) && lineLength(key) == 0);
+    }
+
+    /**
+     * Leaves them to the log, which must have them all.
+     *
+     * @param onWanted hears of each key that wanted a refill
+     */
+    void evictDeferrals(Consumer<String> onWanted) {
         check(changed.isEmpty(), "a deferral would be forgotten before it is recorded");
+        toRefill.forEach(onWanted);
         deferredFrom = new HashMap<>();
         toRefill = new LinkedHashSet<>();
         deferrals.clear();
@@ -123,6 +131,10 @@ final class OrderKeys {
     /** {@link Long#MAX_VALUE} if no key is deferred. */
     long firstDeferred() {
         return deferrals.isEmpty() ? Long.MAX_VALUE : deferrals.firstKey();
+    }
+
+    int deferredCount() {
+        return deferredFrom.size();
     }
 
     long deferredBytes() {

@@ -4,10 +4,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +19,16 @@ import org.jspecify.annotations.Nullable;
  * <p>The open messages come first, in order, and more as those are settled. The deferrals come all at once if they fit. While they do
  * not, it makes passes over them in the index, and lends the dispatcher a few at a time, whose messages are worked off.
  *
+ * <p>The keys that a strict consumer's parked messages hold may never be freed. If those crowd the dispatcher, it {@linkplain HeldMessages
+ * evicts} them, and the deferrals go back to the index. The frontier then moves on, with a look-up of each key that it meets.
+ *
  * <p>For one thread, which reads without the lock. Only that thread changes deferrals.
  */
 final class StateLoader {
     /** Beyond this, a step lends only the keys of the messages that it has found. */
     private static final int LENT_BYTES = 64 << 10;
+
+    private static final int MOST_LENT_FREED_KEYS = 256;
 
     /** @param isLast whether no key follows these */
     record Deferrals(SequencedMap<String, Long> from, boolean isLast) {}
@@ -44,6 +52,14 @@ final class StateLoader {
 
         MessageFinder.Found search(String key, long after, long through);
 
+        /** The next messages. Null at the end of the log. */
+        MessageFinder.@Nullable Found searchAfter(long frontier);
+
+        boolean isParked(long position);
+
+        /** Whether every leader that can follow knows what an evicted message is. */
+        boolean mayEvict();
+
         /** Takes the dispatcher's changes for the log. It is called with the lock. */
         void record();
 
@@ -57,11 +73,17 @@ final class StateLoader {
     }
 
     private final Dispatcher dispatcher;
+    private final FreedKeys freed;
     private final Lock lock;
     private Stage stage = Stage.MESSAGES;
     private long nextPage;
     /** Null until the dispatcher is first clogged. */
     private @Nullable StoredBacklog backlog;
+
+    private final List<Predicate<Store>> tasks = List.of(this::refillFreedKeys, this::pass, this::advance);
+    private int lastTask;
+    /** Whether it has seen that the deferrals do not fit, or evicted them. */
+    private boolean hasLeftDeferrals;
 
     /** The last key that this pass has dealt with. Null between passes. */
     private @Nullable String passed;
@@ -75,6 +97,7 @@ final class StateLoader {
 
     StateLoader(Dispatcher dispatcher, Lock lock) {
         this.dispatcher = dispatcher;
+        this.freed = dispatcher.freedKeys();
         this.lock = lock;
         this.nextPage = Dispatcher.pageOf(dispatcher.progress().settledThrough());
     }
@@ -89,12 +112,53 @@ final class StateLoader {
 
     /** Returns whether it could go on at once. */
     boolean step(Store store) {
+        if (locked(dispatcher::takeUnparkedEvicted) || (stage == Stage.DONE && wantsToEvict(store))) {
+            leaveDeferralsToIndex(store);
+            return true;
+        }
         return switch (stage) {
             case MESSAGES -> store.hasCurrentDeferrals() && restoreMessages(store);
-            case DEFERRALS ->
-                store.hasCurrentDeferrals() && (passed == null ? beginPass(store) : goOnWithPass(passed, store));
+            case DEFERRALS -> store.hasCurrentDeferrals() && workFromIndex(store);
             case DONE -> false;
         };
+    }
+
+    /** Nothing is refilled until the index has all that has changed, and so shows which messages are parked. */
+    private void leaveDeferralsToIndex(Store store) {
+        if (stage == Stage.DONE) {
+            change(dispatcher::giveUpDeferrals);
+            stage = Stage.DEFERRALS;
+            hasLeftDeferrals = true;
+        }
+        isIndexStale = true;
+        evictDeferrals(store);
+    }
+
+    private boolean wantsToEvict(Store store) {
+        return store.mayEvict() && locked(dispatcher::wantsToEvict);
+    }
+
+    /** Whether the frontier must not wait for the deferrals to fit. */
+    private boolean hasStuckKeys(Store store) {
+        return store.mayEvict() && locked(dispatcher::hasParkedKeys);
+    }
+
+    /** The tasks take turns, since each may leave the index stale for the next. */
+    private boolean workFromIndex(Store store) {
+        if (wantsToEvict(store) || (hasStuckKeys(store) && locked(dispatcher::isClogged))) {
+            makeRoom(store);
+            evictDeferrals(store);
+            return true;
+        }
+        for (int tried = 0; tried < tasks.size(); tried++) {
+            lastTask = (lastTask + 1) % tasks.size();
+            if (tasks.get(lastTask).test(store)) return true;
+        }
+        return false;
+    }
+
+    private void makeRoom(Store store) {
+        change(wantsToEvict(store) ? dispatcher::evictParked : dispatcher::unclog);
     }
 
     private boolean restoreMessages(Store store) {
@@ -104,7 +168,8 @@ final class StateLoader {
                     .mapToLong(StateChanges.Entry::position)
                     .toArray();
             if (positions.length > 0) {
-                if (!locked(dispatcher::hasRoomToRestore)) return locked(dispatcher::isClogged) && unclog(store);
+                if (!locked(dispatcher::hasRoomToRestore))
+                    return (locked(dispatcher::isClogged) || wantsToEvict(store)) && unclog(store);
                 List<MessageOutline> outlines = store.outline(positions);
                 change(() -> dispatcher.reopen(outlines));
                 continue;
@@ -130,7 +195,7 @@ final class StateLoader {
                 backlog.step(store);
                 if (store.isTimeUp() || locked(dispatcher::unrecordedBytes) >= LENT_BYTES) return true;
             }
-            change(dispatcher::unclog);
+            makeRoom(store);
             return true;
         } finally {
             evictDeferrals(store);
@@ -148,18 +213,31 @@ final class StateLoader {
         });
     }
 
+    private boolean pass(Store store) {
+        return passed == null ? beginPass(store) : goOnWithPass(passed, store);
+    }
+
     private boolean beginPass(Store store) {
         long room = locked(dispatcher::roomForStoredDeferrals);
         long departures = locked(dispatcher::departures);
-        if (!hasChangedDeferrals && departures == departuresAtPass && room < 2 * roomAtPass) return false;
-        Deferrals all = store.deferrals("", room);
+        boolean hasLostKeys = locked(freed::hasLostSome);
+        if (!hasLostKeys && !hasChangedDeferrals && departures == departuresAtPass && room < 2 * roomAtPass)
+            return false;
+        boolean hasStuckKeys = hasStuckKeys(store);
+        Deferrals all = store.deferrals(
+                "",
+                hasStuckKeys && hasLeftDeferrals
+                        ? Math.min(LENT_BYTES, locked(dispatcher::roomForEvictedDeferrals))
+                        : room);
+        hasLeftDeferrals = !all.isLast();
         hasChangedDeferrals = false;
         departuresAtPass = departures;
         roomAtPass = room;
         if (all.isLast()) {
             change(() -> dispatcher.restoreDeferrals(all.from(), true));
             stage = Stage.DONE;
-        } else {
+        } else if (!hasStuckKeys || hasLostKeys) {
+            change(freed::clear);
             passed = "";
         }
         return true;
@@ -173,6 +251,8 @@ final class StateLoader {
             change(() -> dispatcher.restoreDeferrals(next.from(), false));
             boolean mustStop = false;
             for (String key : next.from().keySet()) {
+                if (mustStop) return true;
+                change(() -> dispatcher.refillIfFree(key));
                 while (locked(() -> dispatcher.wantsRefill(key))) {
                     if (mustStop) return true;
                     refill(key, lent, store);
@@ -189,19 +269,65 @@ final class StateLoader {
         }
     }
 
+    private boolean refillFreedKeys(Store store) {
+        if (locked(() -> freed.isEmpty() || !dispatcher.hasRoomToRefill())) return false;
+        Set<String> lent = new HashSet<>();
+        try {
+            while (locked(() -> Optional.ofNullable(freed.poll())).orElse(null) instanceof String key) {
+                lend(List.of(key), lent, store);
+                change(() -> dispatcher.refillIfFree(key));
+                if (locked(() -> dispatcher.wantsRefill(key))) refill(key, lent, store);
+                if (store.isTimeUp() || lent.size() > MOST_LENT_FREED_KEYS || !locked(dispatcher::hasRoomToRefill))
+                    break;
+            }
+            return true;
+        } finally {
+            evictDeferrals(store);
+        }
+    }
+
+    private boolean advance(Store store) {
+        if (!hasLeftDeferrals || !hasStuckKeys(store) || !locked(dispatcher::hasRoomToAdvance)) return false;
+        if (!(store.searchAfter(dispatcher.frontier()) instanceof MessageFinder.Found found)) return false;
+        Set<String> deferred = keysOf(found).stream()
+                .filter(key -> store.deferredFrom(key) != 0)
+                .collect(Collectors.toSet());
+        change(() -> dispatcher.advance(found.messages(), found.searchedThrough(), deferred));
+        evictDeferrals(store);
+        return true;
+    }
+
+    /** For a key that wants a refill. Returns false, and it wants none any more, if its next message is parked. */
+    boolean mayRefill(String key, Store store) {
+        long from = dispatcher.deferredFrom(key);
+        boolean isHeld = locked(dispatcher::hasParkedKeys)
+                && store.isParked(from)
+                && store.outline(new long[] {from}).getFirst().orderKeys().contains(key);
+        if (isHeld) Dealer.runHolding(lock, () -> dispatcher.skipRefill(key));
+        return !isHeld;
+    }
+
     /** @param lent the keys of which the dispatcher knows better than the index */
     private void refill(String key, Set<String> lent, Store store) {
+        if (!mayRefill(key, store)) return;
         MessageFinder.Found found = store.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
-        Map<String, Long> others = new LinkedHashMap<>();
-        for (MessageOutline message : found.messages()) {
-            for (String other : message.orderKeys()) {
-                if (lent.add(other)) others.put(other, store.deferredFrom(other));
-            }
+        lend(keysOf(found), lent, store);
+        change(() -> dispatcher.refill(key, found.messages(), found.searchedThrough()));
+    }
+
+    private void lend(List<String> keys, Set<String> lent, Store store) {
+        Map<String, Long> stored = new LinkedHashMap<>();
+        for (String key : keys) {
+            if (lent.add(key)) stored.put(key, store.deferredFrom(key));
         }
-        change(() -> {
-            dispatcher.restoreDeferrals(others, false);
-            dispatcher.refill(key, found.messages(), found.searchedThrough());
-        });
+        change(() -> dispatcher.restoreDeferrals(stored, false));
+    }
+
+    private static List<String> keysOf(MessageFinder.Found found) {
+        return found.messages().stream()
+                .flatMap(message -> message.orderKeys().stream())
+                .distinct()
+                .toList();
     }
 
     private <T> T locked(Supplier<T> work) {

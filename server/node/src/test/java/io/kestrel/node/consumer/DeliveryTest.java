@@ -221,12 +221,12 @@ class DeliveryTest {
     }
 
     @Test
-    void aFreeKeyFlowsHoweverManyOthersAreStuck() {
-        var world = new DispatcherSimulation(BY_FAN.strict(true).maxAttempts(1), 64 << 10);
+    void aFreeKeyFlowsHoweverManyOthersWaitToBeTriedAgain() {
+        var world = new DispatcherSimulation(BY_FAN, 64 << 10);
         for (int i = 0; i < 1000; i++) {
             world.append(1, false, "fan:" + i);
             world.feed(10);
-            world.deal(10).forEach(one -> world.fail(one.lease(), Duration.ZERO));
+            world.deal(10).forEach(one -> world.fail(one.lease(), Duration.ofMinutes(5)));
             world.commitAll();
         }
 
@@ -235,7 +235,7 @@ class DeliveryTest {
 
         assumeTrue(
                 !world.unacknowledged.contains(free),
-                "expected failure: a consumer reads no further while stuck keys fill its share");
+                "expected failure: a consumer reads no further while messages that wait for a retry fill its share");
     }
 
     @Test

@@ -36,6 +36,9 @@ final class DispatcherSimulation {
 
     private final Map<String, TreeSet<Long>> unacknowledgedByKey = new HashMap<>();
     private final Set<Long> everParked = new HashSet<>();
+    /** Until that has committed. */
+    private final Set<Long> replayed = new HashSet<>();
+
     private final TreeMap<Long, List<StateChanges.Entry>> pages = new TreeMap<>();
     private final TreeMap<String, Long> deferred = new TreeMap<>();
     private final ArrayDeque<Commit> inFlight = new ArrayDeque<>();
@@ -66,6 +69,8 @@ final class DispatcherSimulation {
     /** So many other events follow each message. */
     int gap = 1;
 
+    boolean mayEvict = true;
+
     Dispatcher dispatcher;
 
     DispatcherSimulation(ConsumerDefinition definition, long mostBytes) {
@@ -90,6 +95,7 @@ final class DispatcherSimulation {
     void changeLeader() {
         inFlight.clear();
         newestLease.clear();
+        replayed.clear();
         nacks = new ArrayList<>();
         largestShare = mostBytes;
         acknowledged = new ArrayList<>();
@@ -178,6 +184,24 @@ final class DispatcherSimulation {
         }
 
         @Override
+        public MessageFinder.@Nullable Found searchAfter(long frontier) {
+            if (frontier >= head) return null;
+            var found = log.tailMap(frontier + 1).values().stream().limit(most).toList();
+            return new MessageFinder.Found(
+                    found, found.size() < most ? head : found.getLast().last());
+        }
+
+        @Override
+        public boolean isParked(long position) {
+            return parked.containsKey(position);
+        }
+
+        @Override
+        public boolean mayEvict() {
+            return mayEvict;
+        }
+
+        @Override
         public void record() {
             propose();
             evicted = inFlight.getLast();
@@ -196,7 +220,7 @@ final class DispatcherSimulation {
             dispatcher.giveHandlerKeys(at, log.get(at));
         isLoading = loader.step(stored);
         if (loader.isDone()) dispatcher.unclog();
-        if (dispatcher.keyToRefill() instanceof String key) {
+        if (dispatcher.keyToRefill() instanceof String key && loader.mayRefill(key, stored)) {
             var found = stored.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
             dispatcher.refill(key, found.messages(), found.searchedThrough());
         }
@@ -236,6 +260,8 @@ final class DispatcherSimulation {
             assertThat(unacknowledged.contains(position))
                     .as("%d is dealt after its acknowledgement", position)
                     .isTrue();
+            if (definition.strict() && !replayed.contains(position))
+                assertThat(parked).as("dealt while it is parked").doesNotContainKey(position);
             assertThat(one.attempt()).isBetween(1, definition.maxAttempts());
             assertThat(one.attempt() - 1)
                     .as("attempts at %d", position)
@@ -323,6 +349,7 @@ final class DispatcherSimulation {
                 if (message != null) assertThat(message.attempts()).isBetween(1, handOvers.getOrDefault(position, 0));
                 changes.add(() -> notBeforeNanos.remove(position));
                 changes.add(() -> everParked.add(position));
+                changes.add(() -> replayed.remove(position));
             }
         });
         inFlight.add(new Commit(changes, settled, acknowledged));
@@ -352,11 +379,15 @@ final class DispatcherSimulation {
 
     void unparkOne(boolean replay) {
         commitAll();
-        if (parked.isEmpty() || !dispatcher.hasRoomToReplay()) return;
+        if (!parked.isEmpty() && dispatcher.hasRoomToReplay()) unpark(parked.firstKey(), replay);
+    }
+
+    void unpark(long position, boolean replay) {
+        MessageOutline message = Objects.requireNonNull(log.get(position));
         if (replay) {
-            dispatcher.replay(Objects.requireNonNull(log.get(parked.firstKey())));
-        } else if (dispatcher.discard(parked.firstKey())) {
-            acknowledged.add(parked.firstKey());
+            if (dispatcher.replay(message)) replayed.add(position);
+        } else if (dispatcher.discard(message)) {
+            acknowledged.add(position);
         }
     }
 
