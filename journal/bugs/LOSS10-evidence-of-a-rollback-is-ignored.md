@@ -59,8 +59,17 @@ the winner is behind nobody. No rule of voting changes.
 
 `RightDiskTest.ifItHasLostThatTooItKeepsACopyOfThemAndRaisesTheAlarm` was the expected failure, and `CutSuffixesTest`
 has the cases with no alarm. It costs about 30 bytes a voter in one barrier after a power cut. The alarm is false if a
-node ran on a snapshot during such an election, and then gets back a disk whose end never committed. It is missed if the
-first leader of the old disks dies between its first entry and its barrier, or runs `d09e3105`.
+node ran on a snapshot during such an election, and then gets back a disk whose end never committed.
+
+It was missed if the first leader of the old disks died between its first entry and its barrier: that entry made the next
+leader look ahead of the suffix. Now a term counts only once it has a barrier or a batch.
+`CutSuffixesTest.alsoIfTheirFirstLeadersDiedBeforeTheirBarriers` was seen to fail. The price is a false alarm if a trusted
+majority replaces a leader with an uncommitted end, takes no append, and loses its power before that node is back.
+
+It is still missed in two cases. A leader of `d09e3105` names no electors, and its barrier is that of a leader whose
+voters had rebooted in turn. `CutSuffixesTest.orIfThatLeaderRanThePreviousRelease` is the expected failure. And below the
+default `--rollback-tolerance` the old disks need no vote of this node, so its log is that of a plain power cut which it
+returned late from. `norDoesAnElectionWithoutItWhereNoOldDiskIsExpected` requires silence there. Both keep the copy.
 
 ## What is left
 

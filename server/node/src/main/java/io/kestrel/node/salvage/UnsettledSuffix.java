@@ -13,6 +13,8 @@ import io.kestrel.log.io.LargeEntryLock;
  * electors in its first barrier. A disk votes for no log that is behind its own. So if such a leader was behind this suffix
  * and had this node's vote, the node ran on an older disk, and nothing shows that the other electors did not.
  *
+ * <p>A leader that died before it wrote a barrier or a batch may have been of either kind, so the next one speaks for it.
+ *
  * @param afterIndex the last entry that was kept
  * @param lastTerm of its last batch
  */
@@ -23,13 +25,15 @@ public record UnsettledSuffix(long afterIndex, long lastTerm) {
     /** @param log it has caught up with the cluster's */
     boolean mayHaveCommitted(SegmentLog log, String node) {
         long end = Math.min(log.lastIndex(), afterIndex + MOST_ENTRIES_BETWEEN);
-        long termBefore = 0;
+        long servedTerm = 0;
         for (long index = Math.max(afterIndex, log.start().index()) + 1; index <= end; index++) {
             long term = log.termAt(index);
             // From here on, every leader was elected with a log that is ahead of the suffix.
-            if (term > termBefore && termBefore > lastTerm) return false;
-            termBefore = term;
-            if (log.entry(index, LargeEntryLock.SMALL_ENTRY_BYTES) instanceof LogEntry entry
+            if (term > servedTerm && servedTerm > lastTerm) return false;
+            LogEntry entry = log.entry(index, LargeEntryLock.SMALL_ENTRY_BYTES);
+            if (entry == null || entry.kind() == LogEntry.Kind.BATCH || entry.kind() == LogEntry.Kind.BARRIER)
+                servedTerm = term;
+            if (entry != null
                     && entry.kind() == LogEntry.Kind.BARRIER
                     && Barrier.parse(entry.payload()).hasUnprovenElector(node)) return true;
         }
