@@ -37,3 +37,15 @@ A new version in the root's name would not have covered a backup that was begun 
 
 An independent check found the first of these after a promotion too. `promote` cannot mark the archive, since its siblings need it unmarked. It leaves the
 file `promoted-archive`, and each founder makes the mark once it has a leader. `RestoreDefaultsTest` has the case. A restore from a backup knows of no archive.
+
+## A replica that has long heard nothing
+
+Such a replica cannot know of the restore, but it can know that it would not. While it follows a leader it renews the time of the file `replica` every
+ten minutes. `promote` refuses a folder in which that is over a day old, unless the archive has a batch of the last day or `--revive` is given. This covers a
+restore from a backup, a promotion with no archive, and a replica that ran but reached nobody.
+`RestoreDefaultsTest.norIsOneThatHasLongFollowedNobodyPromotedUnasked` was seen to fail.
+
+**Cost.** A promotion more than a day after the region was lost needs `--revive`. So may one of a folder that only `d09e3105` has run on.
+
+**Left.** A restore and a second loss within one day, and a copy of the folder that does not keep files' times. A shorter limit would refuse ordinary
+promotions, and teach operators to give `--revive` every time, which also waives the checks that are certain.

@@ -8,6 +8,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.log.batch.EntryFormat;
@@ -18,6 +19,9 @@ import io.kestrel.model.Rule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,7 +118,33 @@ class RestoreDefaultsTest extends PromotionFixture {
         withArchive(replica, "--revive").succeeded();
         assumeFalse(
                 promote(dir.resolve("alone"), STOPPED).exitCode() == ExitCode.OK,
-                "expected failure: with no archive, a replica that has not run since a restore is promoted");
+                "expected failure: with no archive, a replica that missed a restore within a day is promoted");
+    }
+
+    @Test
+    void norIsOneThatHasLongFollowedNobodyPromotedUnasked() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
+        committed(client().append(sale("A1", "ada")));
+        LocalNode replica = cluster.node("r2");
+        Path record = replica.dataDir().resolve("replica");
+        var longAgo = FileTime.from(Instant.now().minus(Duration.ofDays(2)));
+        stopCurrent(replica);
+        Files.setLastModifiedTime(record, longAgo);
+        replica.start();
+        await("it to note that it follows", () -> record.toFile().lastModified() > longAgo.toMillis());
+        loseTheRegion();
+        for (String copy : List.of("current", "stale", "caught-up")) Folders.copy(replica.dataDir(), dir.resolve(copy));
+        Files.setLastModifiedTime(dir.resolve("stale/replica"), longAgo);
+        Files.setLastModifiedTime(dir.resolve("caught-up/replica"), longAgo);
+
+        assertThat(promote(dir.resolve("stale"), STOPPED, "--no-rules")
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("last followed", "--revive");
+        assertThat(dir.resolve("stale/restored")).doesNotExist();
+        promote(dir.resolve("stale"), STOPPED, "--no-rules", "--revive").succeeded();
+        promote(dir.resolve("current"), STOPPED, "--no-rules").succeeded();
+        withArchive(dir.resolve("caught-up"), "--no-rules").succeeded();
     }
 
     @ParameterizedTest

@@ -15,10 +15,14 @@ import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.promotion.Promotion;
+import io.kestrel.node.tree.ReplicaRecord;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -41,6 +45,9 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class PromoteCommand implements Runnable {
     private static final int CONNECT_MILLIS = 2_000;
+
+    /** Longer than it takes to decide on a promotion once a region is lost. */
+    private static final Duration LONGEST_SILENCE = Duration.ofDays(1);
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "The read replica's data folder.")
     Path data;
@@ -70,7 +77,7 @@ public final class PromoteCommand implements Runnable {
     @Option(
             names = "--revive",
             description =
-                    "Go on though the old voters had given up this replica's history, since that is the one that you want.")
+                    "Go on though the old voters had given up this replica's history, or it has not heard from them for a day.")
     boolean revive;
 
     @Option(
@@ -105,6 +112,7 @@ public final class PromoteCommand implements Runnable {
             try (ObjectStore store = archive == null ? null : archive.open()) {
                 Archive source = store == null ? null : archiveIn(store);
                 if (!rehearsal && !revive && source != null && source.isReplaced()) throw givenUp();
+                if (!rehearsal && !revive) requireRecentNews(source);
                 if (source != null)
                     job.begin(
                             "checking the log, and fetching",
@@ -135,6 +143,20 @@ public final class PromoteCommand implements Runnable {
                 data
                         + " holds a history that its voters had given up, as in a restore or a promotion, so it lacks all that they have committed since. "
                         + "Nothing was changed. Use 'kestrel restore' on the cluster's newest archive. To go back to this history on purpose, add --revive.");
+    }
+
+    /** A replica that was down or cut off cannot know of a restore, and an archive knows only of one that read it. */
+    private void requireRecentNews(@Nullable Archive source) throws IOException {
+        Instant limit = Instant.now().minus(LONGEST_SILENCE);
+        Instant followed = ReplicaRecord.lastFollowedIn(data);
+        if (followed.isAfter(limit)
+                || (source != null && source.log().end().lastListed().chain().timestampMillis() > limit.toEpochMilli()))
+            return;
+        throw new CommandFailure(
+                ExitCode.FAILED,
+                ("%s last followed its cluster at about %s, and would not know of a restore or a promotion since. Nothing was changed. "
+                                + "If there was one, use 'kestrel restore' on the cluster's newest archive. If there was none, add --revive.")
+                        .formatted(data, followed.truncatedTo(ChronoUnit.MINUTES)));
     }
 
     private CommandFailure incomplete(List<String> gaps) {

@@ -131,6 +131,7 @@ final class ParentSearch implements AutoCloseable {
             file.supersededMark().remove();
             behindArchive = null;
             remember(clusterView, null);
+            file.onFollowing();
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);

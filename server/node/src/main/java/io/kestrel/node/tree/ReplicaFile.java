@@ -18,9 +18,12 @@ import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.config.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,11 +44,13 @@ public final class ReplicaFile {
     private static final List<String> VOTER_FILES =
             List.of("identity", "vote", "checkpoint-a", "checkpoint-b", "restored", "restored-copy");
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_RENEWALS = Duration.ofMinutes(10);
 
     private final NodeConfig config;
     private final CheckedFile file;
     private volatile @Nullable ReplicaRecord content;
     private boolean damaged;
+    private long renewAtNanos = System.nanoTime();
 
     private ReplicaFile(NodeConfig config) {
         this.config = config;
@@ -218,6 +223,19 @@ public final class ReplicaFile {
         List<String> addresses = voters.stream().map(Member::peerAddress).toList();
         save(new ReplicaRecord(
                 config.peer().cluster(), config.id(), history, addresses, learnt == null ? lineage() : learnt));
+    }
+
+    /** Lets a promotion see for how long this replica has had no news. Only a refusal hangs on it, so it is never synced. */
+    synchronized void onFollowing() {
+        if (content == null || System.nanoTime() - renewAtNanos < 0) return;
+        renewAtNanos = System.nanoTime() + BETWEEN_RENEWALS.toNanos();
+        try {
+            Files.setLastModifiedTime(config.folder().resolve(ReplicaRecord.NAME), FileTime.from(Instant.now()));
+        } catch (IOException failure) {
+            LOG.warn(
+                    "Could not note that this replica follows, so a promotion may need --revive: {}",
+                    failure.toString());
+        }
     }
 
     private synchronized void save(ReplicaRecord next) {

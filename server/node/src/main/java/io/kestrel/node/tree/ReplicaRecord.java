@@ -12,6 +12,7 @@ import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +59,18 @@ public record ReplicaRecord(
         currentIn(folder).write(toBytes());
     }
 
+    /** The file's time of modification, which {@link ReplicaFile#onFollowing} renews. A careless copy makes it later. */
+    public static Instant lastFollowedIn(Path folder) throws IOException {
+        return Files.getLastModifiedTime(pathIn(folder)).toInstant();
+    }
+
     private static CheckedFile currentIn(Path folder) {
+        return new CheckedFile(pathIn(folder), FORMAT_VERSION);
+    }
+
+    private static Path pathIn(Path folder) {
         Path retired = folder.resolve(RestoreMark.PROMOTED_REPLICA);
-        return new CheckedFile(Files.exists(retired) ? retired : folder.resolve(NAME), FORMAT_VERSION);
+        return Files.exists(retired) ? retired : folder.resolve(NAME);
     }
 
     static @Nullable ReplicaRecord readFrom(CheckedFile file) {
