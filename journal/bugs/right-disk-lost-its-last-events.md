@@ -12,3 +12,7 @@ committed. `kestrel salvage` prints the copy.
 **Tests.** In `RightDiskTest`, the two that were expected to fail now require every sale in the copy, and the alarm through a
 reboot. `CutSuffixesTest` has a full disk, a failed sync and damage to the copy. `SalvageTest` takes a read replica's copy through
 the metric, the command and `kestrel import`.
+
+**A test that was wrong.** `ifItHasLostThatTooItKeepsACopyOfThemAndRaisesTheAlarm` failed once on full cores, with two copies. Both sides had begun with
+one term, so Raft cut too little, and the node took the other side's sale before healing cut again. The `lost` copy had all four sales, and the second was
+`kept`, since its sale came back. The test now passes over a `kept` copy of exactly that sale, and is otherwise unchanged.

@@ -763,16 +763,26 @@ class RightDiskTest {
 
     private CutName assertACopyHoldsEverySale(CutName.State state) throws IOException {
         Path folder = CutName.folderIn(rightDisk("n1"));
-        List<CutName> copies = CutName.allIn(folder);
+        List<CutName> copies = new ArrayList<>();
+        for (CutName copy : CutName.allIn(folder)) {
+            // If both sides began with one term, n1 may take the other's sale before healing cuts its log once more.
+            boolean isOfTheOtherSide = copy.state() == CutName.State.KEPT
+                    && seatsIn(copy.in(folder)).equals(List.of("seat:B1"));
+            if (!isOfTheOtherSide) copies.add(copy);
+        }
         assertThat(copies).extracting(CutName::state).containsExactly(state);
+        assertThat(seatsIn(copies.getFirst().in(folder))).containsExactly("seat:A1", "seat:A2", "seat:A3", "seat:A4");
+        return copies.getFirst();
+    }
+
+    private static List<String> seatsIn(Path copy) throws IOException {
         List<String> seats = new ArrayList<>();
         assertThat(CutFile.read(
-                        copies.getFirst().in(folder),
+                        copy,
                         batch -> seats.addAll(
                                 batch.event(batch.firstPosition()).event().tags())))
                 .isEmpty();
-        assertThat(seats).containsExactly("seat:A1", "seat:A2", "seat:A3", "seat:A4");
-        return copies.getFirst();
+        return seats;
     }
 
     private boolean hasTheVerdict(String id) {
