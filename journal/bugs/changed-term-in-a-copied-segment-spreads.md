@@ -20,3 +20,13 @@ majority outvotes a changed term.
 ## Test
 
 `SegmentAdoptionTest.aTermThatChangesInACopyIsDamage` and `EntryDigestsTest.aRepairedEntryIsGuardedLikeAnyOther`.
+
+## What is left
+
+An entry of format 3 that has no row, because `d09e3105` copied it or `log/digests` was lost, can be handed on with a term that changed
+together with its checksums. `EntryDigestsTest.butNotOneThatRisesEarly` is the expected failure. Its log has the very bytes of one whose
+election came an entry earlier, so no check on that node can refuse one and pass the other. Only the other voters can tell, and the
+anchor is that comparison. Weighed by argument:
+
+- Writing the missing rows from the log. They would vouch for whatever it says by then, and take the same reading as the anchor.
+- Handing on nothing until the anchor. It needs a majority, which a laggard may be needed for, and a cluster held at format 3 never gets one.

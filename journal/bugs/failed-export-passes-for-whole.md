@@ -26,6 +26,9 @@ Not taken: an opening and a closing line. A middle piece has neither, and progra
 **Cost.** 18 bytes a line. A run on a piece that is not the last exits with 1, unless it has `--expect`. An empty first source is refused.
 
 **Left.** The lines of `d09e3105` have no marks, and look like another store's, so one that lacks its last line of rules passes.
+Without `--expect`, so does one that lacks its last events. `BrokenOffExportTest.oneOfThePreviousRelease` is the expected failure. What is left
+of such an export is byte for byte the whole export of a shorter history, so no check can tell. Demanding `--expect` of every source without marks would
+stop each exporter for another store and each catch-up run, and still miss the line of rules, which takes no position. The guide's last run has it.
 
 A `salvage` that fails prints `exportFailed` too. One that leaves something out ends on `"moreEvents":true`, so it is imported only with `--expect`. `SalvageTest` has both.
 

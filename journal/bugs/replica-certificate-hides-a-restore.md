@@ -8,4 +8,5 @@
 
 **Fix.** It gives replicas the same rights as the node's own network.
 
-**Test.** Only the check's script shows it. The suite has no test yet.
+**Test.** `SecureReplicaChainTest.aChildLearnsOfARestoreFromIt`. Without the fix it was seen to fail: `promote` exited with 0.
+The check's script passes too.

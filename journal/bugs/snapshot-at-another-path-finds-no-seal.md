@@ -34,5 +34,15 @@ So a drill that vouches on copies, on the originals' machines and ports, needs a
 
 ## What is left
 
-A node that had another address on the copy still passes for a drill. On a file system with no time of creation, an original that has lost its seal is
+A node that had another address on the copy still passes for a drill: `SealerTest.orHadMovedThereAndToAnotherAddress` is
+the expected failure. Copy a stopped node's folder, start it at another address, vouch, sell, stop it, and start the
+original. That is a move if the clients followed, and a drill if they did not, and no file or seal says which. Weighed by argument:
+
+| Option | Why not |
+|---|---|
+| Take it for a move | Every drill beside a stopped cluster would condemn the real disks, and only an accepted loss ends that. `butAVouchOnACopySaysNothingOfTheOriginal` and `norDoesOneOnACloneThatHasSpentItsSeal` forbid it. |
+| Have `member vouch` ask which it is | The answer can reach the original only through a seal, so on that one machine and until it reboots. A move to a new address is nearly always one to a new machine. |
+| Mark the original | The copy does not know where that is. |
+
+An original that reaches any voter of the new history is caught. On a file system with no time of creation, an original that has lost its seal is
 held up by a drill's, until that seal is removed.

@@ -2,6 +2,8 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.LogEntry;
@@ -84,6 +86,23 @@ class EntryDigestsTest {
         }
     }
 
+    /** Expected to fail: the log is byte for byte that of a cluster which had an election one entry earlier. */
+    @Test
+    void butNotOneThatRisesEarly() throws IOException {
+        Path own = write(disk.path("/own"), withLaterTermsFrom(6));
+        Files.delete(own.resolve("digests"));
+        var segment = new Segment(1, 1);
+        byte[] changed = Files.readAllBytes(segment.file(write(disk.path("/other"), withLaterTermsFrom(5))));
+        disk.tamper(segment.file(own), _ -> changed);
+
+        try (var log = SegmentLog.openUnwatched(own, OPTIONS)) {
+            assertThat(log.entry(4)).isEqualTo(entries.get(3));
+            assumeTrue(
+                    catchThrowable(() -> log.entry(5)) instanceof DamagedLogException,
+                    "expected failure: until its anchor, a log of format 3 with no digests hands out a changed term");
+        }
+    }
+
     @Test
     void aPeersWordOverridesARow() throws IOException {
         take(write(disk.path("/other"), withAnotherTermAt(5)).resolve("digests"));
@@ -153,6 +172,14 @@ class EntryDigestsTest {
 
     private List<LogEntry> withAnotherTermAt(long index) {
         return withTermAt(index, expected.entry(index).term() + 1);
+    }
+
+    private List<LogEntry> withLaterTermsFrom(long index) {
+        return entries.stream()
+                .map(entry -> entry.index() < index
+                        ? entry
+                        : new LogEntry(entry.index(), entry.term() + 1, entry.kind(), entry.payload()))
+                .toList();
     }
 
     private List<LogEntry> withTermAt(long index, long term) {

@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.model.Rule;
@@ -69,6 +70,23 @@ class BrokenOffExportTest extends RealProcessTest {
                 .contains("a record is missing after position 2");
         importing(List.of("{\"after\":2}")).endedWith(ExitCode.FAILED);
         importing(lines.subList(2, lines.size())).succeeded();
+    }
+
+    /** Expected to fail: what is left is a whole source, as another store's exporter would write it. */
+    @Test
+    void oneOfThePreviousRelease() throws IOException {
+        List<String> lines = List.of("""
+                {"position":1,"timestamp":"2024-05-17T09:30:00.250Z","type":"SeatSold","tags":["seat:A1"],"key":"a"}\
+                """, """
+                {"position":2,"timestamp":"2024-05-17T09:30:00.251Z","type":"SeatSold","tags":["seat:A2"],"key":"b"}\
+                """);
+        int withNoCount = importing(lines.subList(0, 1)).exitCode();
+
+        importing(lines.subList(0, 1), "--expect", "2").endedWith(ExitCode.FAILED);
+        importing(lines, "--expect", "2").succeeded();
+        assumeFalse(
+                withNoCount == ExitCode.OK,
+                "expected failure: an export of the previous release that broke off passes without --expect");
     }
 
     private void assertThatOnlyTheWholeImports(List<String> lines) throws IOException {

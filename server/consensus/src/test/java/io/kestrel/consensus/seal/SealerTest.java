@@ -2,6 +2,7 @@ package io.kestrel.consensus.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Identity;
@@ -462,6 +463,26 @@ class SealerTest {
 
             assertThat(back.forgotten()).contains("from before history");
             assertThat(recalled.getLast().floor()).isEqualTo(new LogPoint(2, 2));
+        } finally {
+            SealDirectory.usual().removeSealsOf(copy);
+        }
+    }
+
+    /** Expected to fail: these are the steps of a drill, and only the operator knows where the clients went. */
+    @Test
+    void orHadMovedThereAndToAnotherAddress(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        Path copy = elsewhere.resolve("copy");
+        makeAfter(folder.resolve("log"), copy);
+        sellAfterAVouchIn(copy);
+
+        try (var back = new Sealer(SealDirectory.usual(), folder)) {
+            back.onAddress("n1:6000");
+            back.start(identity, Vote.NONE, log, recalled::add);
+
+            assumeTrue(
+                    back.forgotten() != null,
+                    "expected failure: a node that moved to a copy and a new address starts on the original");
         } finally {
             SealDirectory.usual().removeSealsOf(copy);
         }
