@@ -54,3 +54,8 @@ It remembers nothing now. And `explain` skipped it. `UnpinnedAppendsTest` and `B
 
 **What remains.** A false vouch, by the proof. Reads with no history, where the rule would refuse every second page. And a stored number that is given to a new Java, Python or TypeScript client
 with no `history`: that client pins the present one.
+
+**A stored append was told Invalid,** as an independent check of UmaDB's protocol found. The guard came before the key, so a resend passed over its own event. It also
+doubted the positions that the node adds for tracking and markers, which stopped every later append of a source. Now a used key goes on to the store, in the gateway and in
+`kestrel append`, and only the caller's own clause is doubted. `UnpinnedAppendsTest.theKeyIsJudgedFirst` and `UmaDbTest.afterARestoreOnlyTheCallersOwnPositionIsDoubted`
+were seen to fail. A refusal costs a look-up more.

@@ -520,6 +520,19 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
+    void afterARestoreOnlyTheCallersOwnPositionIsDoubted() {
+        store.ancestors = UnpinnedAppendsTest.RESTORED_EMPTY;
+        append(tracked(1));
+        assertThat(append(unless(ALL, 0).addEvents(sold()))).isEqualTo(2);
+        var ticket = tracked(2).addEvents(sold());
+
+        assertThat(append(ticket)).isEqualTo(3);
+        assertThat(append(ticket)).isEqualTo(3);
+        assertThat(failure(unless(SEAT, 3).mergeFrom(tracked(3).build()).addEvents(sold())))
+                .hasMessageContaining("would pass over the event at 3");
+    }
+
+    @Test
     void ofRivalsWithOneTrackingPositionExactlyOneCommits() {
         try (ExecutorService rivals = Executors.newVirtualThreadPerTaskExecutor()) {
             // Held back until all of them have read the old position.

@@ -9,12 +9,14 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.LostPositions;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
+import io.kestrel.model.ReadResult;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -168,12 +170,17 @@ public final class AppendCommand implements Callable<Integer> {
     }
 
     /** The client would pin the present history, of which the position need not be. */
-    private static void requireNoLostPosition(KestrelClient client, List<Clause> clauses) {
+    private void requireNoLostPosition(KestrelClient client, List<Clause> clauses) {
         // Its answer brings the ancestors.
         client.read(Read.of().with(Consistency.ANY));
-        LostPositions.of(client.history().orElseThrow(), client.ancestors())
-                .ifPresent(lost -> lost.requireNone(
-                        clauses, client.read(lost.passedOverBy(clauses)), "Name its history with --history"));
+        if (!(LostPositions.of(client.history().orElseThrow(), client.ancestors())
+                        .orElse(null)
+                instanceof LostPositions lost)) return;
+        ReadResult passedOver = client.read(lost.passedOverBy(clauses));
+        // What a resend passes over may be its own event. The store then answers by its key.
+        KeyLookup known = client.lookUp(key);
+        if (known.committed() == null && known.declined() == null)
+            lost.requireNone(clauses, passedOver, "Name its history with --history");
     }
 
     /** A tag may have an equals sign of its own. */

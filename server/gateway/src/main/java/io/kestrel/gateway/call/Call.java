@@ -7,6 +7,7 @@ import io.kestrel.gateway.access.StatusFilter;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.Delivery;
@@ -40,6 +41,7 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -269,10 +272,32 @@ public final class Call {
      * deadline is near. Once an attempt has been Unknown, a later Refused does not undo that.
      */
     public AppendResult settle(Append append) {
-        AppendResult answer = append(append);
+        return settle(() -> append(append));
+    }
+
+    /**
+     * The same, for an append that has positions which this call has read itself. Only the caller's can be of a lost history.
+     *
+     * @param readIn the history as it was before those reads
+     */
+    public AppendResult settle(Append append, Condition callers, @Nullable UUID readIn) {
+        Limits.validate(append);
+        return settle(() -> {
+            if (!Objects.equals(readIn, history())) return append(append);
+            try {
+                requireNoLostPosition(new Append(append.events(), callers, append.key(), false));
+            } catch (CompletionException failure) {
+                return ScopedStore.notApplied(failure);
+            }
+            return commit(Group.of(append), true).join().getFirst();
+        });
+    }
+
+    private AppendResult settle(Supplier<AppendResult> attempt) {
+        AppendResult answer = attempt.get();
         while (isOpen(answer) && hasTimeToResend()) {
             LockSupport.parkNanos(this, RESEND_NANOS);
-            AppendResult again = append(append);
+            AppendResult again = attempt.get();
             if (!(again instanceof AppendResult.Refused)) answer = again;
         }
         return answer;
@@ -556,10 +581,14 @@ public final class Call {
     }
 
     private CompletableFuture<List<AppendResult>> commit(Group group) {
+        return commit(group, isPinned);
+    }
+
+    private CompletableFuture<List<AppendResult>> commit(Group group, boolean isOfThisHistory) {
         FlatGroup flat = FlatGroup.of(group);
         if (!hasAppended) admission.sampler().append(permit.token().name(), flat);
         hasAppended = true;
-        CompletableFuture<List<AppendResult>> outcome = admission.append(flat, isPinned, permit, caller);
+        CompletableFuture<List<AppendResult>> outcome = admission.append(flat, isOfThisHistory, permit, caller);
         Charge charge = caller.charge().retain();
         return outcome.handle((answers, failure) -> {
             try {

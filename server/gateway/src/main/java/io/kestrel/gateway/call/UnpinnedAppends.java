@@ -3,7 +3,10 @@ package io.kestrel.gateway.call;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.LostPositions;
 import io.kestrel.node.api.Caller;
 import io.kestrel.sequencer.flat.Decoded;
@@ -41,7 +44,7 @@ final class UnpinnedAppends {
                 .thenCompose(Function.identity());
     }
 
-    /** Fails unless every clause stands. Null if none is in doubt. */
+    /** Fails unless every clause stands, or its key will decide. Null if none is in doubt. */
     @Nullable
     CompletableFuture<Void> check(FlatGroup group, Permit permit, Caller caller) {
         List<Ancestor> ancestors = admission.store().ancestors();
@@ -61,6 +64,19 @@ final class UnpinnedAppends {
         return admission
                 .read(lost.passedOverBy(clauses), permit, caller)
                 .thenAccept(passedOver -> lost.requireNone(
-                        clauses, passedOver, REMEDY + ancestors.getFirst().history()));
+                        clauses, passedOver, REMEDY + ancestors.getFirst().history()))
+                .exceptionallyCompose(failure -> Causes.unwrap(failure) instanceof InvalidRequestException invalid
+                        ? requireUsedKey(group, caller, invalid)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** What a resend passes over may be its own events. If the first member's key is used, no member can newly commit. */
+    private CompletableFuture<Void> requireUsedKey(FlatGroup group, Caller caller, InvalidRequestException otherwise) {
+        return admission
+                .store()
+                .lookUp(group.text(group.key(0)), Consistency.FRESH, caller)
+                .thenAccept(known -> {
+                    if (known.committed() == null && known.declined() == null) throw otherwise;
+                });
     }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +99,11 @@ final class UmaAppend {
             if (condition != null) lookPastMarkers(condition);
             return 0;
         }
+        UUID history = call.history();
+        var callers = new Condition(condition == null ? List.of() : List.of(condition));
         while (true) {
-            switch (call.settle(attempt())) {
+            Append next = attempt();
+            switch (next.condition().equals(callers) ? call.settle(next) : call.settle(next, callers, history)) {
                 case AppendResult.Committed committed -> {
                     return events.isEmpty() ? 0 : committed.last().value();
                 }
