@@ -33,6 +33,8 @@ final class AppendCall extends Call<List<AppendResult>> {
     private static final Set<Invalid.Kind> ABOUT_THIS_ATTEMPT_ONLY = Set.of(
             Invalid.Kind.OTHER_HISTORY, Invalid.Kind.BEYOND_HEAD, Invalid.Kind.UNAUTHENTICATED, Invalid.Kind.FORBIDDEN);
 
+    private static final String IN_DOUBT = "an earlier attempt was not answered, and now: ";
+
     /** The future of an append that is not a group. */
     static final class OnlyAnswer extends CompletableFuture<AppendResult> implements Receiver<List<AppendResult>> {
         @Override
@@ -65,6 +67,12 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     /** Attempts that were sent and not refused. While there is one, no refusal of another proves anything. */
     private int mayHaveApplied;
+
+    /** One of those will never be answered, or was answered Unknown. */
+    private boolean staysInDoubt;
+
+    /** The answer to one copy while others were out. It is this call's once none of them can commit either. */
+    private @Nullable Invalid beyondHead;
 
     /** @param abandons unless it is set, an append with no events is Invalid */
     AppendCall(
@@ -159,9 +167,25 @@ final class AppendCall extends Call<List<AppendResult>> {
     }
 
     @Override
+    void onAttemptLost() {
+        staysInDoubt = true;
+    }
+
+    /** Another copy could commit once the log has grown, and pass over what its condition was to check. */
+    boolean isSentNoMore() {
+        return beyondHead != null;
+    }
+
+    @Override
     @Nullable
     List<AppendResult> interpret(Answer reply, int attempt) {
         List<AppendResult> results = decode(reply);
+        if (isBeyondHead(results.get(0)) && hasOrderedCopiesOut()) awaitTheOtherCopies((Invalid) results.get(0));
+        if (isSentNoMore()) {
+            // It has left its place, so even a commit can only be called Unknown: it may be out of order.
+            boolean notApplied = results.stream().allMatch(each -> each instanceof Refused || isBeyondHead(each));
+            return notApplied && --mayHaveApplied > 0 ? null : answers();
+        }
         boolean open = false;
         boolean unknown = false;
         for (int i = 0; i < settled.length; i++) {
@@ -176,9 +200,27 @@ final class AppendCall extends Call<List<AppendResult>> {
             }
             open |= settled[i] == null;
         }
-        if (!unknown) mayHaveApplied--;
+        if (unknown) staysInDoubt = true;
+        else mayHaveApplied--;
         if (open) return null;
         return results.size() == 1 && results.get(0).equals(settled[0]) ? results : answers();
+    }
+
+    private static boolean isBeyondHead(AppendResult result) {
+        return result instanceof Invalid invalid && invalid.kind() == Invalid.Kind.BEYOND_HEAD;
+    }
+
+    /** With no fault, since it is sent again as soon as a predecessor proves Invalid. */
+    private boolean hasOrderedCopiesOut() {
+        return mayHaveApplied > 1 && !staysInDoubt && carrier == null && place != null && place.order != null;
+    }
+
+    private void awaitTheOtherCopies(Invalid answer) {
+        beyondHead = answer;
+        setBack(IN_DOUBT + answer.message());
+        // From here on, no attempt that is still out is the latest, so none asks for another.
+        attempts++;
+        leavePlace();
     }
 
     /** A Declined of an append marked as never sent is not recorded, so it does not stop a later attempt from committing. */
@@ -194,7 +236,7 @@ final class AppendCall extends Call<List<AppendResult>> {
         if (mayHaveApplied > 1
                 && result instanceof Invalid invalid
                 && ABOUT_THIS_ATTEMPT_ONLY.contains(invalid.kind())) {
-            return new Unknown("an earlier attempt was not answered, and now: " + invalid.message());
+            return new Unknown(IN_DOUBT + invalid.message());
         }
         return result;
     }
@@ -245,6 +287,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     private AppendResult answerFor(int member) {
         AppendResult result = settled[member];
         if (result != null) return result;
+        if (beyondHead != null && mayHaveApplied == 0) return beyondHead;
         Refused why = carrier == null ? setback : carrier.setback;
         return mayHaveApplied > 0 || (carrier != null && carrier.mayHaveApplied > 0) ? new Unknown(why.reason()) : why;
     }

@@ -87,6 +87,9 @@ abstract class Call<T> extends Task {
     /** An attempt counts as sent, although it never left. */
     void countAsSent() {}
 
+    /** The stream of an attempt that had left has ended. */
+    void onAttemptLost() {}
+
     void reject(InvalidRequestException invalid) {
         receiver.onFailure(invalid);
     }

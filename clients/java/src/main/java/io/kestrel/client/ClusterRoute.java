@@ -94,6 +94,7 @@ final class ClusterRoute extends Route {
 
     @Override
     void dispatch(Call<?> call) {
+        if (call instanceof AppendCall append && append.isSentNoMore()) return;
         if (!discovery.isDone()) {
             discovery.hold(call);
             return;

@@ -165,6 +165,7 @@ final class Exchange implements Stream.Listener {
         for (Attempt attempt :
                 attempts.stream().sorted(Comparator.comparingLong(Attempt::id)).toList()) {
             forget(attempt);
+            if (attempt.id() <= sentId) attempt.call().onAttemptLost();
             if (!attempt.isCurrent()) continue;
             Call<?> call = attempt.call();
             // The verdict takes back one sending of each call, so one that never left must count as sent.

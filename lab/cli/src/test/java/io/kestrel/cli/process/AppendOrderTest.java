@@ -50,6 +50,22 @@ class AppendOrderTest extends RealProcessTest {
         assertThat(client.count(Query.tagged("show:7")).join()).isEqualTo(40);
     }
 
+    @Test
+    void eachOfSeveralWithAnAfterBeyondTheHeadIsInvalid() {
+        start(1);
+        AsyncClient client = client().async();
+        Event sold = Event.of("Sold", "show:7");
+        for (int burst = 0; burst < 50; burst++) {
+            committed(client.append(Append.of(sold)).join());
+            List<CompletableFuture<AppendResult>> answers = new ArrayList<>();
+            for (int i = 0; i < 8; i++)
+                answers.add(client.append(
+                        Append.of(sold).onlyIf(Clause.noneAfter(Query.tagged("show:7"), Position.of(1L << 40)))));
+
+            assertThat(answers).map(CompletableFuture::join).hasOnlyElementsOfType(AppendResult.Invalid.class);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"4", "5"})
     void besideLargeAndFailingAppendsAndThroughTheLeadersDeath(String entryFormat) {
