@@ -9,5 +9,5 @@
 **Fix.** The guide has the operator drain each consumer first, and create it with `--after`. No command can know that a new
 consumer of an imported log had a predecessor whose rows were left out.
 
-**Test.** The check's script, which follows the guide, failed before the change and passes. The suite has no test of this
-paragraph.
+**Test.** The check's script, which follows the guide, failed before the change and passes. `ErasingTest` follows it too, and gives `--after`
+only if the guide says so. With the earlier text it found 7 tickets for 4 sales.
