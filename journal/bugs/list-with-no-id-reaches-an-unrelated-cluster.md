@@ -30,3 +30,6 @@ cluster. The row `a/b/c, a/b/x` of `UnheardTest` failed before, and Python and T
 | It refuses them only at its parent's addresses | That is the same restore, made in place. Backups do not record the addresses either. |
 
 So a rehearsal with all of its voters in the list, and any unrelated cluster, is still taken while the rest refuse connections. `anUnrelatedNodeIsNotTakenBesideTwoStoppedVoters` is expected to fail.
+
+**The last option** is to refuse that case too: one sole voter that answers, beside two addresses that refuse. But `d09e3105` serves a program whose list has three local ports while `up --nodes 1` runs, and the two look
+the same. It would not end the bug either, since an unrelated cluster with all of the list looks like the right one in every way. A list with the id is exact, and `init`, `up` and `status` print one.

@@ -41,3 +41,24 @@ only once the cluster writes entry format 5 (`HttpReadTest`).
 client's tests of histories cover it. A checkpoint that was stored without one still has no proof.
 
 **With the fix taken out.** `soDoesOneWhoseLastSale…` and `aTokenCrossesAVouch…` fail when a term proves nothing.
+
+For a plain subscription, three things were taken out of each client in turn:
+
+| Taken out | What failed, in Java's `ForkTest`, `test_histories.py` and `history.test.ts` |
+|---|---|
+| The stored term is used | "unless it has stored the term that proves them", in all three. Java's is new. |
+| Another term proves nothing | The same |
+| A running subscription keeps the latest | Nothing in those two files, and Java had no such test. "A subscription with no event to compare keeps the term of its progress" is new, and failed in all three. |
+
+## Open: a checkpoint with no term
+
+`NewHistoryTest.soDoesOneThatStoredNoTerm` is expected to fail. Take two runs. In one, the base's last sale had committed, and the reader has it. In the other, a later leader gave that position to another
+sale, the reader has that one, and the vouch is false. The running disks, the history's id and the checkpoint are the same in both, so the reader is treated alike, and in the second it must stop.
+
+| Left to try, by argument | Why not |
+|---|---|
+| Take the operator's word | That is [the bug](false-vouch-misses-a-reader.md) which this refusal ended: a view kept a row that no event had made. |
+| Compare the event or its time | Such a checkpoint has neither. |
+| Ask the missing voter once it returns | Its disk could settle it. But a vouch is for a machine that is gone, and the reader has stopped by then. |
+
+Views, Axon and an `EventSource` store the term with their next event. So this is left to checkpoints of `d09e3105` that have not moved since, and to programs that store only a number and a history.

@@ -30,3 +30,17 @@ query out twice is still refused, and must name the history.
 **In the end** that rule was taken out for conditions too, since a wrong answer is worse than a refusal. The option remains, and a call that does not use it is still refused.
 
 The last test of `history.test.ts` shows that refusal, and is marked as an expected failure.
+
+## Compared with Java and Python again
+
+All three refuse a stored number beyond the fork point, and all three refuse a new position that has become a plain number: an event's, or one that went through a file. Java and Python take back a `head`
+or `last` only because the value is an object, which an equal number is not. JavaScript has no such value that is also a number:
+
+| A marked position, by argument | What breaks |
+|---|---|
+| A `Number` object | `===`, `typeof`, and keys of a `Map`, in silence and only after a vouch |
+| A `bigint` | Arithmetic with numbers, and `JSON.stringify` |
+| A fraction added | Every comparison, and what is stored |
+| A getter on the result, or the asynchronous context | They show that the head was read, not that this argument is it. A lost checkpoint that equals it passes. |
+
+So it stays open. The refusal used to tell such a caller to start over, or to give "the subscription" the history. It now names `history: kestrel.history`, and that test failed before.

@@ -33,6 +33,7 @@ class Played(k.Client):
         super().__init__(addresses, **options)
         self.nodes = nodes
         self.head = 5
+        self.term = 0
         self.served: list[str] = []
         self.before_a_reply: Callable[[], object] = lambda: None
 
@@ -45,7 +46,7 @@ class Played(k.Client):
             return k.Client._perform(self, step)
         if isinstance(step, Receive):
             self._check(step.stream.opened)
-            return pb.Delivery(through=self.head).SerializeToString()
+            return pb.Delivery(through=self.head, applied_term=self.term).SerializeToString()
         if isinstance(step, Subscribe):
             return Mock(opened=step)
         assert isinstance(step, Call)
@@ -118,6 +119,17 @@ def test_unless_it_has_stored_the_term_that_proves_them() -> None:
     client.nodes["a:1"].ancestors[0].terms.add(term=7, position=5)
     assert next(client.deliveries(after=5, history=OLD, term=7)).through == 5
     is_stopped(lambda: next(client.deliveries(after=5, history=OLD, term=8)))
+
+
+def test_a_subscription_with_no_event_to_compare_keeps_the_term_of_its_progress() -> None:
+    client = Played("a:1", {"a:1": node(OLD)})
+    client.term = 7
+    deliveries = client.deliveries(after=4)
+    assert next(deliveries).through == 5
+    client.nodes["a:1"] = forked(3, "EVERYONE")
+    client.nodes["a:1"].ancestors[0].terms.add(term=7, position=5)
+    client.head = 6
+    assert next(deliveries).through == 6
 
 
 def test_a_name_outlasts_a_vouch_but_does_not_pass_to_a_rehearsal() -> None:

@@ -95,7 +95,8 @@ export class Pin {
         : "which does not take its place";
     const message = `${position} is a position of the history ${madeIn}. The cluster's is ${this.history}, ${why}.`;
     const advice =
-      "Drop what was built from it, and start over. If it is of the later history, give the client or the subscription that one";
+      "Drop what was built from it, and start over. If it is of the later history, as all that this client returns is, " +
+      "give the client that one, or the call `history: kestrel.history`";
     throw new InvalidError("OTHER_HISTORY", "after", `after: ${message} ${advice}`);
   }
 }

@@ -77,6 +77,23 @@ test("unless it has stored the term that proves them", async (t) => {
   await assert.rejects(first(8), stopped);
 });
 
+test("a subscription with no event to compare keeps the term of its progress", async (t) => {
+  const { kestrel, status } = await scripted(t, {
+    read: [{ head: 4n }],
+    append: [answer("invalid", { kind: Invalid_Kind.OTHER_HISTORY }), committed],
+    subscribe: [
+      [{ through: 5n, appliedTerm: 7n }, BREAK],
+      [{ through: 6n }, HANG],
+    ],
+  });
+  const batches = kestrel.subscribeInBatches([], { after: 4 });
+  assert.equal((await batches.next()).value?.through, 5);
+  const parent = { history: HISTORY, sharedThrough: 3n, followers: EVERYONE, terms: [{ term: 7n, position: 5n }] };
+  Object.assign(status, { history: NEW, ancestors: [parent] });
+  assert.equal((await kestrel.append(sale)).kind, "committed");
+  assert.equal((await batches.next()).value?.through, 6);
+});
+
 test("a list that cannot be meant is refused at once", () => {
   for (const list of ["prod@a:1", "@a:1", `${HISTORY}@`, "a:1,", `${HISTORY}@a:1,${NEW}@b:1`]) {
     assert.throws(() => new Kestrel(list), TypeError);
@@ -178,4 +195,11 @@ test("a client that was given an earlier history takes back its own head", async
   const { kind } = await kestrel.append(sale, { condition: { query: [], after: head } });
   if (kind === "invalid") t.todo("expected failure: a number cannot say which history it is of");
   else assert.equal(kind, "committed");
+});
+
+test("its refusal says how a call names the history of such a position", async (t) => {
+  const { kestrel, status } = await scripted(t, { read: [{ head: 5n, matches: [{}] }] }, { history: HISTORY });
+  Object.assign(status, forked(2n, EVERYONE));
+  const { head } = await kestrel.read([]);
+  await assert.rejects(kestrel.read([], { after: head }), { message: /`history: kestrel\.history`/ });
 });

@@ -46,6 +46,8 @@ final class FakeCluster implements AutoCloseable {
 
     volatile int leader;
     volatile long term = 1;
+    /** What deliveries say of it. */
+    volatile long appliedTerm;
     /** Stands between a request to append and the log. A null answer is never sent. */
     volatile Function<Group, @Nullable List<AppendResult>> onAppend = log::append;
 
@@ -93,6 +95,10 @@ final class FakeCluster implements AutoCloseable {
     }
 
     void fork(long keptThrough, long sharedThrough, Ancestor.Followers followers) {
+        fork(keptThrough, sharedThrough, followers, List.of());
+    }
+
+    void fork(long keptThrough, long sharedThrough, Ancestor.Followers followers, List<Ancestor.TermEnd> terms) {
         Position shared = Position.of(sharedThrough);
         Ancestor.Cause cause = followers == Ancestor.Followers.EVERYONE ? Ancestor.Cause.VOUCH : Ancestor.Cause.RESTORE;
         ancestors = List.of(new Ancestor(
@@ -101,7 +107,8 @@ final class FakeCluster implements AutoCloseable {
                 new Ancestor.ForkPoint(0, Position.of(keptThrough), ""),
                 shared,
                 followers,
-                followers != Ancestor.Followers.NOBODY));
+                followers != Ancestor.Followers.NOBODY,
+                terms));
         history = UUID.randomUUID();
     }
 

@@ -261,7 +261,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     .select(Selection.events(query).after(Position.of(through.getAndSet(head))), head, Long.MAX_VALUE)
                     .events();
             eventsStreamed.addAndGet(events.size());
-            out.onNext(ToWire.delivery(new Delivery(events, Position.of(head))));
+            out.onNext(ToWire.delivery(new Delivery(events, Position.of(head))).toBuilder()
+                    .setAppliedTerm(cluster.appliedTerm)
+                    .build());
             return true;
         });
     }

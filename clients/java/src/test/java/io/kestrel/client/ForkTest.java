@@ -8,6 +8,7 @@ import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -109,6 +110,35 @@ class ForkTest {
         assertThat(client.append(sale())).isInstanceOf(Committed.class);
         assertThat(takeThrough(all, 4)).isEqualTo(1);
         isStopped(() -> takeThrough(client.subscribe(Query.ALL, Position.of(3), old), 4));
+    }
+
+    @Test
+    void unlessTheCheckpointHasTheTermThatProvesThem() {
+        vouchWithTermSevenThrough(3);
+        KestrelClient client = cluster.connect(0);
+        sell();
+
+        assertThat(takeThrough(client.subscribe(Query.ALL, Position.of(3), old, 7), 4))
+                .isEqualTo(1);
+        isStopped(() -> takeThrough(client.subscribe(Query.ALL, Position.of(3), old, 8), 4));
+    }
+
+    @Test
+    void aSubscriptionWithNoEventToCompareKeepsTheTermOfItsProgress() {
+        cluster.appliedTerm = 7;
+        Subscription quiet = cluster.connect(0).subscribe(Query.ofTypes("Refunded"), Position.of(2));
+        takeThrough(quiet, 3);
+
+        vouchWithTermSevenThrough(3);
+        sell();
+
+        assertThat(takeThrough(quiet, 4)).isZero();
+    }
+
+    /** No disk proves more than the first position committed. */
+    private void vouchWithTermSevenThrough(long position) {
+        var terms = List.of(new Ancestor.TermEnd(7, Position.of(position)));
+        cluster.fork(position, 1, Followers.EVERYONE, terms);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.common.ExitCode;
@@ -64,25 +65,7 @@ class BarePositionTest extends RealProcessTest {
 
     @Test
     void afterARestoreItPassesOverNoSaleUntilTheOperatorSaysThatNobodyHoldsALostOne() throws IOException {
-        start(1);
-        String lost = String.valueOf(cluster.leader().awaitReady().history());
-        committed(at(cluster.leader()).settle(sale("Z1", "cy")));
-        String backup = dir.resolve("backup").toString();
-        kestrel("backup", backup).succeeded();
-        cluster.killAllAndLoseSeals();
-        Path restored = dir.resolve("restored");
-        CommandRun.of(
-                        "restore",
-                        backup,
-                        "--dir",
-                        restored.toString(),
-                        "--nodes",
-                        "1",
-                        "--base-port",
-                        "0",
-                        "--parent-dead")
-                .succeeded();
-        start(ClusterOptions.in(restored).light());
+        String lost = restoreToPositionOne(() -> {});
         LocalNode node = cluster.leader();
         assertThat(node.http().post("/v1/append", SALE_AFTER_TWO).body()).contains("beyond_head");
         committed(at(node).settle(sale("A1", "ann")));
@@ -115,6 +98,45 @@ class BarePositionTest extends RealProcessTest {
         assertThat(at(node).settle(overGrpc))
                 .as("judged as it is, against the sale just made")
                 .isInstanceOf(AppendResult.Conflict.class);
+    }
+
+    @Test
+    void aNewClientThatIsGivenNoHistoryRefusesALostPosition() {
+        restoreToPositionOne(() -> committed(at(cluster.leader()).settle(sale("Z2", "cy"))));
+        committed(at(cluster.leader()).settle(sale("A1", "ann")));
+
+        AppendResult answer = client().append(Append.of(Event.of("SeatSold", "seat:A1"))
+                .onlyIf(Clause.noneAfter(Query.tagged("seat:A1"), Position.of(2))));
+
+        assumeFalse(
+                answer instanceof AppendResult.Committed,
+                "expected failure: after a restore, a new client takes a lost position for one of the history that it finds");
+        assertThat(answer).isInstanceOf(AppendResult.Invalid.class);
+    }
+
+    /** Returns the history that was left. */
+    private String restoreToPositionOne(Runnable afterTheBackup) {
+        start(1);
+        String lost = String.valueOf(cluster.leader().awaitReady().history());
+        committed(at(cluster.leader()).settle(sale("Z1", "cy")));
+        String backup = dir.resolve("backup").toString();
+        kestrel("backup", backup).succeeded();
+        afterTheBackup.run();
+        cluster.killAllAndLoseSeals();
+        Path restored = dir.resolve("restored");
+        CommandRun.of(
+                        "restore",
+                        backup,
+                        "--dir",
+                        restored.toString(),
+                        "--nodes",
+                        "1",
+                        "--base-port",
+                        "0",
+                        "--parent-dead")
+                .succeeded();
+        start(ClusterOptions.in(restored).light());
+        return lost;
     }
 
     /** Returns the history that was left. In the new one, seat A1 is sold at position 2. */

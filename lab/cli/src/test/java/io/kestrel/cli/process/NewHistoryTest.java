@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
@@ -153,9 +154,34 @@ class NewHistoryTest extends RealProcessTest {
         assertThat(firstEventAfter(old + ":" + seen, base)).isEqualTo(REFUSED);
     }
 
-    /** The one other voter that had the sale is gone, and the power failed before its commit was on any disk. */
     @Test
     void afterATrueVouchAReaderThatHadTheLastCommitCarriesOn() throws IOException {
+        Unproved sale = vouchForASaleThatNoDiskProves();
+
+        assertThat(firstEventAfter(sale.history() + ":2", sale.base())).isEqualTo(REFUSED);
+        assertThat(firstEventAfter(sale.eventId(), sale.base())).contains("fan:bo");
+        try (var resumed = client().subscribe(Query.ALL, Position.of(2), sale.history(), sale.term())) {
+            await("the next sale", () -> resumed.next().through().value() == 3);
+        }
+    }
+
+    @Test
+    void soDoesOneThatStoredNoTerm() throws IOException {
+        Unproved sale = vouchForASaleThatNoDiskProves();
+
+        String next = firstEventAfter(sale.history() + ":2", sale.base());
+
+        assumeFalse(
+                next.equals(REFUSED),
+                "expected failure: a true vouch stops a reader whose checkpoint has the last commit but no term");
+        assertThat(next).contains("fan:bo");
+    }
+
+    /** What readers were told with the sale at position 2. */
+    private record Unproved(LocalNode base, UUID history, long term, String eventId) {}
+
+    /** The one other voter that had the sale is gone, and the power failed before its commit was on any disk. */
+    private Unproved vouchForASaleThatNoDiskProves() throws IOException {
         start(3);
         committed(client().append(sale("A1", "ada")));
         logOfEveryNode();
@@ -184,12 +210,7 @@ class NewHistoryTest extends RealProcessTest {
 
         vouchFor(List.of(base, laggard));
         committed(at(base).settle(sale("A3", "bo")));
-
-        assertThat(firstEventAfter(old + ":2", base)).isEqualTo(REFUSED);
-        assertThat(firstEventAfter(lastId, base)).contains("fan:bo");
-        try (var resumed = client().subscribe(Query.ALL, Position.of(2), old, term)) {
-            await("the next sale", () -> resumed.next().through().value() == 3);
-        }
+        return new Unproved(base, old, term, lastId);
     }
 
     /** Every voter is dead afterwards. */
