@@ -138,6 +138,9 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | `acd71a77` | Busy | Passed, in 27 minutes |
 | `acd71a77` | CI's | Passed, in 24 minutes |
 | `09f2c459` | Beside other work, at a load of 90 | **Failed:** the formatting, `LayeringTest`, `CallerClassesTest` and `ChargedMemoryTest`, which also hung |
+| Two commits after it | Beside other work | **Failed:** a test of the client did not compile for Java 17 |
+| `eea36ca2` | Beside other work | Not finished. **Failed** `RejoinTest` |
+| `eea36ca2` | CI's | **Failed** `RejoinTest` and `NewHistoryTest`: [a rival named an old predecessor](bugs/convoy-rival-names-an-old-predecessor.md) |
 
 Of `6591d2ad`'s five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
 `ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).
