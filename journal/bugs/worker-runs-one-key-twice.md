@@ -47,13 +47,17 @@ began elsewhere while it still ran. Now only the worker's `ack` does, which cost
 (`RunningHandlersTest`, seen to fail). And confirmations used up a token's rate, so they are free
 (`ScopesTest.aWorkersConfirmationsSpendNoneOfItsRate`, seen to fail).
 
-**Three expected failures** in `RunningHandlersTest` show what is left.
+**Two expected failures** in `RunningHandlersTest` show what is left.
 
 | Overlap | Why it stays |
 |---|---|
 | After 15 s of silence | A frozen worker and a dead one send the same. Waiting for either stops the key at each crash, and a frozen handler cannot be stopped from outside. |
 | After parking | The contract says that parking lets later messages go. `strict` is the other choice. |
-| A list that was delayed past an election, and comes before the worker's next | The leader cannot tell its age. It could count only a list that echoes its own answer. That is a field in both protocols and three clients, and a second more after each election. Not built. |
+
+**A delayed list freed a running handler's key.** It was suspected for a new leader, and an independent check showed it with no election: a paused follower passed on an old, empty
+list, after the handler had appended with its receipt. Numbering the lists would not help a new leader, which knows no number. So each answer has a serial, which the worker's next
+list echoes, and a list shows a handler's absence only if it echoes an answer from this leader that knew of it. `aListThatWasDelayedFreesNoKeyButANewOneDoes` fails in both
+cases if the echo is ignored. It costs a field in both protocols, and a second more after each election. A worker that echoes nothing is awaited for all 15 s.
 
 **Seen to fail.** `WorkersTest` fails for each client without its busy keys, and `handlersThatHangGiveUpTheirPlaces` without the extra places.
 `aJavaHandlerThatHangsIsPassedOver` fails if keys never expire.

@@ -4,7 +4,7 @@ const INTERVAL_MILLIS = 1000;
 
 /**
  * Tells the leader which messages one worker is at, so that their attempts begin and their order keys stay its own.
- * One call is under way at a time, since a new leader takes the first list that it gets for complete.
+ * One call is under way at a time, so that a list is newer than the answer that it echoes.
  */
 export class Confirmations {
   readonly #held = new Set<string>();

@@ -107,9 +107,14 @@ export class Consumers {
    */
   work(consumer: string, handler: Handler, options: WorkOptions = {}): Promise<void> {
     const worker = encode.newKey();
+    let echo = "";
     const calls: WorkerCalls = {
       receive: (max, waitMillis) => this.#receive(consumer, worker, { max, waitMillis }),
-      confirm: (receipts) => this.#confirm(consumer, worker, receipts, CONFIRM_TIMEOUT_MILLIS),
+      confirm: async (receipts) => {
+        const answer = await this.#confirm({ consumer, worker, echo, receipts }, CONFIRM_TIMEOUT_MILLIS);
+        echo = answer.echo;
+        return answer.stale;
+      },
       ack: (receipts) => this.ack(consumer, receipts),
       nack: ({ token }, how) => this.#ask(method.nack, { consumer, receipts: [token], ...how }),
     };
@@ -124,13 +129,16 @@ export class Consumers {
     const receipts = messages.map(({ receipt }) => receipt.token);
     // Unconfirmed ones count as attempts only if the caller says that they failed.
     if (receipts.length > 0 && ackWithinMillis > 0)
-      await this.#confirm(consumer, "", receipts, due - performance.now()).catch(() => []);
+      await this.#confirm({ consumer, receipts }, due - performance.now()).catch(() => undefined);
     return messages;
   }
 
-  async #confirm(consumer: string, worker: string, receipts: string[], mostMillis: number): Promise<string[]> {
+  async #confirm(
+    request: { consumer: string; receipts: string[]; worker?: string; echo?: string },
+    mostMillis: number,
+  ): Promise<{ stale: string[]; echo: string }> {
     const timeout = Math.min(this.timeout, Math.max(1, Math.ceil(mostMillis)));
-    return (await this.#ask(method.confirm, { consumer, worker, receipts }, { timeout })).stale;
+    return this.#ask(method.confirm, request, { timeout });
   }
 
   async #receive(consumer: string, worker: string, { max, waitMillis }: { max?: number; waitMillis?: number }) {

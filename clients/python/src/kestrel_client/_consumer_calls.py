@@ -115,10 +115,12 @@ class ConsumerCalls:
     def of_a_new_worker(self) -> "ConsumerCalls":
         return ConsumerCalls(self._cluster, self._timeout, new_key())
 
-    def confirm(self, name: str, receipts: Sequence[Receipt]) -> Steps[list[Receipt]]:
+    def confirm(self, name: str, receipts: Sequence[Receipt], echo: str = "") -> Steps[tuple[list[Receipt], str]]:
+        """Returns the receipts that have ended, and the echo for a worker's next call."""
         tokens = [receipt.token for receipt in receipts]
-        request = pb.ConfirmRequest(consumer=name, receipts=tokens, worker=self._worker)
-        return [Receipt(name, token) for token in (yield from self._ask("Confirm", request, pb.Settled)).stale]
+        request = pb.ConfirmRequest(consumer=name, receipts=tokens, worker=self._worker, echo=echo)
+        answer = yield from self._ask("Confirm", request, pb.Settled)
+        return [Receipt(name, token) for token in answer.stale], answer.echo
 
     def receive(self, name: str, most: int, wait: float) -> Steps[Received]:
         request = pb.ReceiveRequest(

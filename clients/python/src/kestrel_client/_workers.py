@@ -93,6 +93,7 @@ class _Worker:
         self._concurrency = min(concurrency, _MOST_MESSAGES - _MOST_PASSED_OVER)
         self._held: set[Receipt] = set()
         self._may_be_awaited = False
+        self._echo = ""
         self._handled: list[Receipt] = []
         self._busy = _BusyKeys()
         self._interrupted = False
@@ -127,8 +128,8 @@ class _Worker:
         self._may_be_awaited = True
         new = {job.message.receipt for job in jobs}
         try:
-            stale = yield from self._calls.within(_CONFIRM_TIMEOUT_SECONDS).confirm(
-                self._name, [*self._held.copy(), *new]
+            stale, self._echo = yield from self._calls.within(_CONFIRM_TIMEOUT_SECONDS).confirm(
+                self._name, [*self._held.copy(), *new], self._echo
             )
         except Exception as failure:  # the function that gives the token may raise anything
             if jobs:

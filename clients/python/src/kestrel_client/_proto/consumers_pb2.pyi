@@ -79,14 +79,16 @@ class ReceiveRequest(_message.Message):
     def __init__(self, consumer: _Optional[str] = ..., max: _Optional[int] = ..., wait_millis: _Optional[int] = ..., confirms: bool = ..., worker: _Optional[str] = ...) -> None: ...
 
 class ConfirmRequest(_message.Message):
-    __slots__ = ("consumer", "receipts", "worker")
+    __slots__ = ("consumer", "receipts", "worker", "echo")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
+    ECHO_FIELD_NUMBER: _ClassVar[int]
     consumer: str
     receipts: _containers.RepeatedScalarFieldContainer[str]
     worker: str
-    def __init__(self, consumer: _Optional[str] = ..., receipts: _Optional[_Iterable[str]] = ..., worker: _Optional[str] = ...) -> None: ...
+    echo: str
+    def __init__(self, consumer: _Optional[str] = ..., receipts: _Optional[_Iterable[str]] = ..., worker: _Optional[str] = ..., echo: _Optional[str] = ...) -> None: ...
 
 class Messages(_message.Message):
     __slots__ = ("messages", "order_by", "max_attempts", "ack_within_millis", "applied_term")
@@ -135,10 +137,12 @@ class NackRequest(_message.Message):
     def __init__(self, consumer: _Optional[str] = ..., receipts: _Optional[_Iterable[str]] = ..., error: _Optional[str] = ..., delay_millis: _Optional[int] = ..., unhandled: bool = ...) -> None: ...
 
 class Settled(_message.Message):
-    __slots__ = ("stale",)
+    __slots__ = ("stale", "echo")
     STALE_FIELD_NUMBER: _ClassVar[int]
+    ECHO_FIELD_NUMBER: _ClassVar[int]
     stale: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, stale: _Optional[_Iterable[str]] = ...) -> None: ...
+    echo: str
+    def __init__(self, stale: _Optional[_Iterable[str]] = ..., echo: _Optional[str] = ...) -> None: ...
 
 class ListParkedRequest(_message.Message):
     __slots__ = ("consumer", "after")

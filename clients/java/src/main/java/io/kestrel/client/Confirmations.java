@@ -27,6 +27,7 @@ final class Confirmations {
     private final Set<Receipt> held = ConcurrentHashMap.newKeySet();
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile boolean mayBeAwaited;
+    private String echo = "";
 
     Confirmations(ConsumerClient client, String consumer) {
         this.client = client.within(TIMEOUT);
@@ -52,9 +53,11 @@ final class Confirmations {
         held.remove(receipt);
     }
 
-    /** One call at a time, since a new leader takes the first list that it gets for complete. */
+    /** One call at a time, so that a list is newer than the answer that it echoes. */
     private synchronized List<Receipt> send() {
-        return client.confirm(consumer, worker, List.copyOf(held));
+        ConsumerClient.Confirmed answer = client.confirm(consumer, worker, echo, List.copyOf(held));
+        echo = answer.echo();
+        return answer.stale();
     }
 
     void repeatUntilClosed() {

@@ -121,6 +121,7 @@ public final class ConsumerClient {
                         .confirm(
                                 consumer,
                                 "",
+                                "",
                                 received.messages().stream()
                                         .map(ConsumerMessage::receipt)
                                         .toList());
@@ -136,13 +137,17 @@ public final class ConsumerClient {
         return !received.messages().isEmpty() && received.maxAttempts() > 0;
     }
 
-    /** Answers as {@link #ack} does. */
-    List<Receipt> confirm(String consumer, String worker, List<Receipt> receipts) {
+    record Confirmed(List<Receipt> stale, String echo) {}
+
+    /** @param echo that of the last answer to this worker */
+    Confirmed confirm(String consumer, String worker, String echo, List<Receipt> receipts) {
         var request = ConsumersWire.ConfirmRequest.newBuilder()
                 .setConsumer(consumer)
                 .setWorker(worker)
+                .setEcho(echo)
                 .addAllReceipts(tokens(receipts));
-        return stale(consumer, ask(ConsumersGrpc.getConfirmMethod(), request.build()));
+        ConsumersWire.Settled answer = ask(ConsumersGrpc.getConfirmMethod(), request.build());
+        return new Confirmed(stale(consumer, answer), answer.getEcho());
     }
 
     /** With a timeout that is no longer than this. */

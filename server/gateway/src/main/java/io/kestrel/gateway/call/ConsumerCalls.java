@@ -133,10 +133,10 @@ public final class ConsumerCalls {
         }
     }
 
-    public List<String> confirm(String consumer, String worker, List<String> receipts) {
+    public Consumers.Confirmed confirm(String consumer, String worker, String echo, List<String> receipts) {
         ConsumerLimits.validate(receipts);
         ConsumerLimits.validateWorker(worker);
-        return store.confirm(allowed(consumer, Consistency.ANY), worker, receipts, caller);
+        return store.confirm(allowed(consumer, Consistency.ANY), worker, echo, receipts, caller);
     }
 
     /** @param nack null to acknowledge */

@@ -8,6 +8,7 @@ import io.kestrel.gateway.call.ConsumerCalls;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Position;
+import io.kestrel.node.api.Consumers;
 import io.kestrel.protocol.ConsumerWire;
 import io.kestrel.protocol.ConsumersGrpc;
 import io.kestrel.protocol.ConsumersWire;
@@ -41,8 +42,12 @@ final class ConsumerService {
                 .streaming(MessagesCodec.RECEIVE, ConsumerService::receive)
                 .unary(
                         ConsumersGrpc.getConfirmMethod(),
-                        (request, call) -> settled(call.consumers()
-                                .confirm(request.getConsumer(), request.getWorker(), request.getReceiptsList())))
+                        (request, call) -> confirmed(call.consumers()
+                                .confirm(
+                                        request.getConsumer(),
+                                        request.getWorker(),
+                                        request.getEcho(),
+                                        request.getReceiptsList())))
                 .unary(
                         ConsumersGrpc.getAckMethod(),
                         (request, call) -> settled(
@@ -115,6 +120,10 @@ final class ConsumerService {
 
     private static ConsumersWire.Settled settled(List<String> stale) {
         return ConsumersWire.Settled.newBuilder().addAllStale(stale).build();
+    }
+
+    private static ConsumersWire.Settled confirmed(Consumers.Confirmed answer) {
+        return settled(answer.stale()).toBuilder().setEcho(answer.echo()).build();
     }
 
     private static ConsumersWire.Unparked unparked(long messages) {

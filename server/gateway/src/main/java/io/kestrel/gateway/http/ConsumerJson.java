@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ConsumerJson {
     static final Receive ONE_AT_ONCE = new Receive(1, Duration.ZERO, false, "");
 
-    record Confirm(String worker, List<String> receipts) {}
+    record Confirm(String worker, String echo, List<String> receipts) {}
 
     record Settle(List<String> receipts, Nack nack) {}
 
@@ -67,11 +67,13 @@ final class ConsumerJson {
     static Confirm confirm(JsonIn in) {
         List<String> receipts = null;
         String worker = "";
-        for (String field : in.fields("receipts", "worker")) {
+        String echo = "";
+        for (String field : in.fields("receipts", "worker", "echo")) {
             if (field.equals("worker")) worker = in.string();
+            else if (field.equals("echo")) echo = in.string();
             else receipts = in.list(ConsumerLimits.MESSAGES, JsonIn::string);
         }
-        return new Confirm(worker, required(receipts));
+        return new Confirm(worker, echo, required(receipts));
     }
 
     private static List<String> required(@Nullable List<String> receipts) {

@@ -9,6 +9,7 @@ import io.kestrel.model.UnavailableException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -45,8 +46,7 @@ final class ConsumerRoutes {
                                         (request, calls) -> calls.delete(nameIn(request), request.idempotencyKey())))
                         .needing(Grant.RULES),
                 Route.post(ONE + "/receive", ConsumerRoutes::receive).needing(Grant.APPEND),
-                Route.post(ONE + "/confirm", changing("stale", ConsumerRoutes::confirm))
-                        .needing(Grant.APPEND),
+                Route.post(ONE + "/confirm", changing(ConsumerRoutes::confirm)).needing(Grant.APPEND),
                 Route.post(ONE + "/ack", changing("stale", ConsumerRoutes::ack)).needing(Grant.APPEND),
                 Route.post(ONE + "/nack", changing("stale", ConsumerRoutes::nack))
                         .needing(Grant.APPEND),
@@ -79,9 +79,10 @@ final class ConsumerRoutes {
                         received -> sendList(response, "messages", received.messages(), ConsumerJson::write));
     }
 
-    private static List<String> confirm(Request request, ConsumerCalls calls) {
+    private static Map<String, Object> confirm(Request request, ConsumerCalls calls) {
         ConsumerJson.Confirm given = request.json(ConsumerJson::confirm);
-        return calls.confirm(nameIn(request), given.worker(), given.receipts());
+        var answer = calls.confirm(nameIn(request), given.worker(), given.echo(), given.receipts());
+        return Map.of("stale", answer.stale(), "echo", answer.echo());
     }
 
     private static List<String> ack(Request request, ConsumerCalls calls) {
@@ -112,9 +113,13 @@ final class ConsumerRoutes {
     }
 
     private static Route.Handler changing(String field, BiFunction<Request, ConsumerCalls, Object> change) {
+        return changing((request, calls) -> Map.of(field, change.apply(request, calls)));
+    }
+
+    private static Route.Handler changing(BiFunction<Request, ConsumerCalls, Map<String, Object>> change) {
         return (request, call, response) -> {
             ConsumerCalls calls = call.consumers();
-            Object outcome;
+            Map<String, Object> outcome;
             try {
                 outcome = change.apply(request, calls);
             } catch (UnavailableException unsettled) {
@@ -126,7 +131,7 @@ final class ConsumerRoutes {
                         unsettled.getMessage() + "; send the same request again");
                 return;
             }
-            response.json(out -> out.object(() -> out.field(field, outcome)));
+            response.json(out -> out.object(() -> outcome.forEach(out::field)));
         };
     }
 

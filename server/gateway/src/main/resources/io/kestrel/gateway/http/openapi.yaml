@@ -318,8 +318,11 @@ paths:
               properties:
                 receipts: {$ref: "#/components/schemas/Receipts"}
                 worker: {type: string, description: "A name that no other worker has had. With one, list all messages that you are at, after each receive and every second."}
+                echo: {type: string, description: That of the last answer to this worker. It shows that the list has not been delayed on its way.}
       responses:
-        "200": {$ref: "#/components/responses/Settled"}
+        "200":
+          description: The `stale` receipts had ended. Begin on none of those.
+          content: {application/json: {schema: {type: object, properties: {stale: {$ref: "#/components/schemas/Receipts"}, echo: {type: string}}}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/consumers/{name}/ack:
     parameters: [{$ref: "#/components/parameters/ConsumerName"}]

@@ -54,12 +54,16 @@ public interface Consumers {
         return receive(consumer, "", max, wait, caller);
     }
 
+    /** @param stale the receipts that have ended */
+    record Confirmed(List<String> stale, String echo) {}
+
     /**
-     * The worker has these messages. Returns the receipts that have ended.
+     * The worker has these messages.
      *
      * @param worker its name, and then they are all that it has. Or else empty.
+     * @param echo that of the last answer to this worker, or empty
      */
-    List<String> confirm(String consumer, String worker, List<String> receipts, Caller caller);
+    Confirmed confirm(String consumer, String worker, String echo, List<String> receipts, Caller caller);
 
     /** These have been sent to the worker, so its time runs, and they cost an attempt if it runs out. This neither blocks nor fails. */
     void confirmHandOver(String consumer, List<ConsumerMessage> messages);

@@ -174,10 +174,10 @@ public final class Dealer {
     }
 
     /** See {@link Dispatcher#confirm}. The worker begins on the answer, so by then every later leader must know that it is busy. */
-    CompletableFuture<BitSet> confirm(String name, long worker, List<Lease> leases) {
+    CompletableFuture<Confirmation> confirm(String name, long worker, long echo, List<Lease> leases) {
         return change(() -> activate(name).dispatcher() instanceof Dispatcher dispatcher
-                ? dispatcher.confirm(worker, leases, System.nanoTime())
-                : use(name, leases, (_, _) -> false));
+                ? dispatcher.confirm(worker, echo, leases, System.nanoTime())
+                : new Confirmation(use(name, leases, (_, _) -> false), Confirmation.NO_SERIAL));
     }
 
     private BitSet use(String name, List<Lease> leases, BiPredicate<Dispatcher, Lease> use) {

@@ -125,13 +125,13 @@ final class DealerCalls {
     }
 
     /**
-     * Answers as {@link #settle} does. It travels as a demand for no message, which a leader of protocol 4 can answer too. That one calls
-     * no receipt stale.
+     * It travels as a demand for no message, with the echo in place of its bytes, which a leader of protocol 4 can answer too. That one
+     * calls no receipt stale.
      */
-    BitSet confirm(String consumer, long worker, List<Lease> leases, Caller caller) {
-        Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, 0, 0, true, worker), 0)), caller);
-        in.number();
-        return BitSet.valueOf(in.bytes());
+    Confirmation confirm(String consumer, long worker, long echo, List<Lease> leases, Caller caller) {
+        Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, echo, 0, true, worker), 0)), caller);
+        long serial = in.number();
+        return new Confirmation(BitSet.valueOf(in.bytes()), serial);
     }
 
     Offer receive(String consumer, Demand demand, long waitNanos, Caller caller) {
@@ -160,8 +160,10 @@ final class DealerCalls {
         long largestBytes = confirms ? in.number() : Long.MAX_VALUE;
         long worker = in.hasMore() ? in.number() : RunningHandlers.NO_WORKER;
         if (max == 0)
-            return dealer.confirm(consumer, worker, leasesAtEnd(in))
-                    .thenApply(stale -> new Encoder().number(0).bytes(stale.toByteArray()));
+            return dealer.confirm(consumer, worker, /* echo= */ mostBytes, leasesAtEnd(in))
+                    .thenApply(answer -> new Encoder()
+                            .number(answer.serial())
+                            .bytes(answer.stale().toByteArray()));
         return dealer.receive(
                         consumer, new Demand(max, mostBytes, largestBytes, confirms, worker), waitNanos, deadlineNanos)
                 .thenApply(DealerCalls::encode);

@@ -73,6 +73,7 @@ final class Dispatcher {
     private final MemoryShare share = new MemoryShare(keys);
     private final LoneAttempts lone = new LoneAttempts();
     private final RunningHandlers handlers;
+    private final long firstSerial;
     private ConsumerDefinition definition;
     private long lastSerial;
     private long departures;
@@ -112,6 +113,7 @@ final class Dispatcher {
     Dispatcher(ConsumerDefinition definition, ConsumerProgress progress, long mostBytes, long firstSerial) {
         this.definition = definition;
         this.handlers = new RunningHandlers(!definition.orderBy().isEmpty());
+        this.firstSerial = firstSerial;
         this.lastSerial = firstSerial;
         this.frontier = progress.frontier();
         this.recordedFrontier = frontier;
@@ -541,23 +543,30 @@ final class Dispatcher {
     /**
      * A worker has these messages. If it has a name, they are all that it has.
      *
-     * @return the numbers, in the list, of the receipts that have ended
+     * @param echo the serial of the last answer that it had when it made the list
      */
-    BitSet confirm(long worker, List<Lease> leases, long nowNanos) {
+    Confirmation confirm(long worker, long echo, List<Lease> leases, long nowNanos) {
         boolean isNamed = worker != RunningHandlers.NO_WORKER;
         var stale = new BitSet();
         for (int i = 0; i < leases.size(); i++) {
             stale.set(i, !renew(leases.get(i), true, nowNanos));
             if (isNamed && leased(leases.get(i)) instanceof OpenMessage message) message.hasNamedWorker = true;
         }
+        long madeAfter = echo > firstSerial && echo <= lastSerial ? echo : Confirmation.NO_SERIAL;
+        long serial = ++lastSerial;
         if (isNamed)
             handlers.confirm(
-                    worker,
-                    leases.stream().filter(lease -> lease.position() > 0).toList(),
+                    new RunningHandlers.Report(
+                            worker,
+                            leases.stream()
+                                    .filter(lease -> lease.position() > 0)
+                                    .toList(),
+                            madeAfter,
+                            serial),
                     this::holds,
                     mostHandlers(),
                     nowNanos);
-        return stale;
+        return new Confirmation(stale, serial);
     }
 
     private void lease(OpenMessage message, Delivery delivery, long nowNanos) {

@@ -109,13 +109,14 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public List<String> confirm(String consumer, String worker, List<String> receipts, Caller caller) {
-        BitSet stale = leader.confirm(
+    public Confirmed confirm(String consumer, String worker, String echo, List<String> receipts, Caller caller) {
+        Confirmation answer = leader.confirm(
                 consumer,
                 DealerCalls.workerNamed(worker),
+                Confirmation.parseEcho(echo),
                 receipts.stream().map(Lease::parse).toList(),
                 caller);
-        return stale.stream().mapToObj(receipts::get).toList();
+        return new Confirmed(answer.stale().stream().mapToObj(receipts::get).toList(), Long.toString(answer.serial()));
     }
 
     @Override

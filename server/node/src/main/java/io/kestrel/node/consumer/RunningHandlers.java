@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * confirming it, or its message is given up.
  *
  * <p>The log records only which workers are busy. A new leader deals nothing until each has said what it runs, or has been silent too long.
+ *
+ * <p>A list can be delayed on its way. So it shows that a handler is not running only if it echoes an answer which this leader gave once it
+ * knew of that handler.
  */
 final class RunningHandlers {
     /** Stands for a caller with no name. */
@@ -36,9 +39,19 @@ final class RunningHandlers {
 
     private static final int HANDLER_BYTES = 256;
 
+    /**
+     * @param leases all that the worker had when it made this
+     * @param madeAfter the serial of an answer of this leader's that it had by then, or else {@link Confirmation#NO_SERIAL}
+     * @param serial of the answer to this
+     */
+    record Report(long worker, List<Lease> leases, long madeAfter, long serial) {}
+
     private static final class Handler {
         final Lease lease;
         final long worker;
+        /** Of the answer to the first list that named it. */
+        final long serial;
+
         final boolean isInherited;
         final long beganNanos;
         long ranNanos;
@@ -48,9 +61,10 @@ final class RunningHandlers {
         @Nullable
         List<String> keys;
 
-        Handler(Lease lease, long worker, boolean isInherited, long beganNanos) {
+        Handler(Lease lease, Report first, boolean isInherited, long beganNanos) {
             this.lease = lease;
-            this.worker = worker;
+            this.worker = first.worker();
+            this.serial = first.serial();
             this.isInherited = isInherited;
             this.beganNanos = beganNanos;
         }
@@ -91,18 +105,25 @@ final class RunningHandlers {
     }
 
     /**
-     * @param leases all that the worker has
      * @param isCurrent whether this leader made a lease, and it still holds
      * @param mostHandlers beyond these, the worker counts as not heard
      */
-    void confirm(long worker, List<Lease> leases, Predicate<Lease> isCurrent, long mostHandlers, long nowNanos) {
+    void confirm(Report report, Predicate<Lease> isCurrent, long mostHandlers, long nowNanos) {
         listen(nowNanos);
-        boolean inherits = byLease.size() + leases.size() <= mostHandlers && awaited.remove(worker);
+        long worker = report.worker();
+        List<Lease> leases = report.leases();
+        boolean inherits = awaited.contains(worker)
+                && byLease.size()
+                                + leases.stream()
+                                        .filter(lease -> !byLease.containsKey(lease))
+                                        .count()
+                        <= mostHandlers;
+        if (inherits && report.madeAfter() != Confirmation.NO_SERIAL) awaited.remove(worker);
         for (Lease lease : leases) {
             Handler handler = byLease.get(lease);
             if (handler == null) {
                 if (!inherits && !isCurrent.test(lease)) continue;
-                handler = begin(new Handler(lease, worker, inherits, nowNanos));
+                handler = begin(new Handler(lease, report, inherits, nowNanos));
             }
             handler.ranNanos = nowNanos - handler.beganNanos;
             handler.heardNanos = listenedNanos;
@@ -113,7 +134,9 @@ final class RunningHandlers {
         // Its acknowledgement may have come with an append, or before the list that named it.
         Set<Lease> named = new HashSet<>(leases);
         outlasting.stream()
-                .filter(handler -> handler.worker == worker && !named.contains(handler.lease))
+                .filter(handler -> handler.worker == worker
+                        && handler.serial <= report.madeAfter()
+                        && !named.contains(handler.lease))
                 .toList()
                 .forEach(handler -> end(handler.lease));
     }

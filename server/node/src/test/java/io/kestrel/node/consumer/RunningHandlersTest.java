@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,9 +23,9 @@ class RunningHandlersTest {
 
     private record Job(Lease lease, int endsAt) {}
 
-    private record Worker(DispatcherSimulation world, long name, List<Job> jobs) {
+    private record Worker(DispatcherSimulation world, long name, List<Job> jobs, AtomicLong echo) {
         Worker(DispatcherSimulation world, long name) {
-            this(world, name, new ArrayList<>());
+            this(world, name, new ArrayList<>(), new AtomicLong());
         }
 
         void receive(int concurrency, int endsAt) {
@@ -32,7 +33,9 @@ class RunningHandlersTest {
                 world.handOver(lease, false);
                 jobs.add(new Job(lease, endsAt));
             }
-            world.dispatcher.confirm(name, jobs.stream().map(Job::lease).toList(), world.nowNanos);
+            echo.set(world.dispatcher
+                    .confirm(name, echo.get(), jobs.stream().map(Job::lease).toList(), world.nowNanos)
+                    .serial());
             world.commitAll();
         }
 
@@ -189,16 +192,26 @@ class RunningHandlersTest {
         assumeFalse(dealsTheSecond(world), "expected failure: a handler overlaps once its message is parked");
     }
 
-    @Test
-    void aListThatWasDelayedPastAnElectionIsNotTakenForComplete() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListThatWasDelayedFreesNoKeyButANewOneDoes(boolean changesLeader) {
         var world = withTwoMessagesOfAKey(BY_FAN);
         var worker = new Worker(world, 1);
+        worker.receive(0, 0);
+        long earlierEcho = worker.echo.get();
         worker.receive(1, 0);
-        world.changeLeader();
+        world.acknowledgeByAppend(worker.jobs.getFirst().lease);
+        world.commitAll();
+        if (changesLeader) world.changeLeader();
 
-        world.dispatcher.confirm(worker.name, List.of(), world.nowNanos);
+        world.dispatcher.confirm(worker.name, earlierEcho, List.of(), world.nowNanos);
+        assertThat(dealsTheSecond(world)).isFalse();
+        for (int second = 0; second < 2; second++) worker.receive(1, 0);
+        assertThat(dealsTheSecond(world)).isFalse();
 
-        assumeFalse(dealsTheSecond(world), "expected failure: a new leader takes a worker's delayed list for complete");
+        worker.ending(0);
+        worker.receive(0, 0);
+        assertThat(dealsTheSecond(world)).isTrue();
     }
 
     @Test
