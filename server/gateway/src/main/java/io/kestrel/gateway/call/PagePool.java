@@ -7,6 +7,7 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.Subscription;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -40,6 +41,8 @@ final class PagePool {
 
     static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final Duration NAP = Duration.ofNanos(50_000);
 
     private final MemoryAccount.Group group;
     /** Whoever holds it is the next to get room. */
@@ -124,6 +127,19 @@ final class PagePool {
         return true;
     }
 
+    /**
+     * The nap gives up the carrier while no other stream can take the turn, so the carrier looks for other work. One that streams
+     * hand from each to the next never does, and a yield only lets them all read a page and queue to encode it.
+     */
+    private void awaitLongTurn() {
+        longReaders.acquireUninterruptibly();
+        try {
+            Thread.sleep(NAP);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("calls are never interrupted", e);
+        }
+    }
+
     private Matches inTurn(Supplier<Matches> page, long mostWaitNanos) {
         try {
             if (!readers.tryAcquire(mostWaitNanos, TimeUnit.NANOSECONDS)) throw AdmissionControl.waitedTooLong();
@@ -181,12 +197,11 @@ final class PagePool {
         }
 
         @Override
-        @SuppressWarnings("ThreadPriorityCheck") // Yielding is how a virtual thread gives up its carrier.
         public Matches read(Supplier<Matches> page) {
             awaitSent.run();
             sent();
             Matches matches;
-            if (catchingUp) longReaders.acquireUninterruptibly();
+            if (catchingUp) awaitLongTurn();
             try {
                 matches = readWithRoom(page);
             } finally {
@@ -194,8 +209,6 @@ final class PagePool {
                 beginByNanos = OptionalLong.empty();
             }
             catchingUp = matches.truncated();
-            // A reader far behind, with a fast client, would otherwise never wait for anything.
-            if (catchingUp) Thread.yield();
             return matches;
         }
 

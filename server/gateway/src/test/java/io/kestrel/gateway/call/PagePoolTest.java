@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.model.Matches;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.MemoryAccount;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -122,6 +127,43 @@ class PagePoolTest {
             });
         }
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    /** Their clients are faster than the node, so they never wait for them. */
+    @Test
+    void aNewCallGetsACarrierThoughStreamsThatAreCatchingUpCouldUseThemAll() throws InterruptedException {
+        var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+        int usualCarriers = scheduler.getParallelism();
+        scheduler.setParallelism(1);
+        int streams = 8;
+        var pool = new PagePool(new MemoryAccount(1L << 30, 0).newGroup(false), 1);
+        var allAreUnderWay = new CountDownLatch(streams);
+        var enough = new AtomicBoolean();
+        List<Thread> threads = new ArrayList<>();
+        for (int stream = 0; stream < streams; stream++)
+            threads.add(Thread.ofVirtual().unstarted(() -> catchUp(pool, allAreUnderWay, enough)));
+        Thread.startVirtualThread(() -> threads.forEach(Thread::start));
+        try {
+            assertThat(allAreUnderWay.await(30, TimeUnit.SECONDS)).isTrue();
+            for (int call = 0; call < 20; call++)
+                assertThat(Thread.startVirtualThread(() -> {}).join(Duration.ofSeconds(30)))
+                        .isTrue();
+        } finally {
+            enough.set(true);
+            scheduler.setParallelism(usualCarriers);
+            for (Thread thread : threads) thread.join();
+        }
+    }
+
+    private static void catchUp(PagePool pool, CountDownLatch underWay, AtomicBoolean enough) {
+        try (PagePool.Slot slot = pool.open(() -> {}, () -> {}, () -> {})) {
+            for (int page = 0; !enough.get(); page++) {
+                slot.read(() -> Matches.of(List.of(), true));
+                long encodedNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(2);
+                while (System.nanoTime() - encodedNanos < 0) Thread.onSpinWait();
+                if (page == 2) underWay.countDown();
+            }
+        }
     }
 
     private static Thread startAndAwaitWaiting(Runnable work) {
