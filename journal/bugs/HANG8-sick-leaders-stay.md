@@ -38,3 +38,4 @@ leaders as there are voters, not a majority of them.
 
 A leader whose core is slow but all its own looks like any other. So it keeps a huge append for up to six seconds, if
 another has stepped down over one. And one that makes progress at least every 0.9 s stays, however little that is.
+`SickLeaderScenariosTest.alsoIfItsCoreIsSlowButAllItsOwn` shows the first, and is expected to fail.

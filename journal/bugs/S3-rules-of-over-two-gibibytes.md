@@ -44,3 +44,6 @@ half as many. If nothing is spilled it fails, with a peak of 481 MiB. Nobody ran
 
 A spilled rule costs a read of a file each time that it is asked for. On a full disk the rules stay in memory. An index that
 `d09e3105` wrote keeps its parts of 64 MiB until the rules change, and a scan holds one for each table that has them.
+`HugeRulesTest.aLargePartOfThePreviousReleaseIsSplit` is expected to fail. RocksDB reads a value whole, so the first start and
+its audit need that memory whatever is done later. Storing the rules again would add a table, and free the old ones only at their
+last merge. A rebuild from the log avoids it, but costs every such node that time, and a small replica has no log to build from.

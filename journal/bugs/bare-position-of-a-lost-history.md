@@ -47,10 +47,10 @@ ask the same class, since their client pins the present history. `--forget-histo
 Each of their conditional appends takes a fresh read. Not timed.
 
 **Only this release's forks.** At first an upgrade would have stopped such callers on any cluster that was ever restored. New histories now get a UUID of version 8, and only those are guarded
-(`LostPositionsTest`). A field in the fork would have changed three formats. Growth loses nothing, but it is a backup and a restore, and no backup knows that it was the last. Its runbook has the option.
+(`LostPositionsTest`, which fails if the version is not looked at). A field in the fork would have changed three formats. Growth loses nothing, but it is a backup and a restore, and no backup knows that it was the last. Its runbook has the option.
 
 **Two holes,** found by an independent check of the fix. The guard remembered the ancestors by the history's id, so an append during `init`, which saves the id first, switched it off until a restart.
-It remembers nothing now. And `explain` skipped it. `UnpinnedAppendsTest` and `BarePositionTest` have them.
+It remembers nothing now. And `explain` skipped it. `UnpinnedAppendsTest` and `BarePositionTest` have them. The former was seen to fail with the ancestors remembered by the id again.
 
 **What remains.** A false vouch, by the proof. Reads with no history, where the rule would refuse every second page. And a stored number that is given to a new Java, Python or TypeScript client
 with no `history`: that client pins the present one.

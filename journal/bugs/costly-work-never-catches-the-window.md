@@ -28,6 +28,8 @@ serial step lost, since it would stop every writer. Keeping each tag's headroom 
 
 The price is that one writer can have others' appends to its ruled tags refused for five seconds in twenty. Follow-ups are
 never kept out, and an append whose moved balances take over five seconds to count still waits for its rivals to pause.
+A longer reservation would only move that wait to them. `TagReservationTest.oneWhoseRoundTakesSixSeconds…` is expected to fail.
 
 An independent check found that it also reserved tags under no rule, such as the show's, and that a resend which was judged
-at once did not end it. Both are mended. `TagReservationTest` covers the first, and no test the second.
+at once did not end it. Both are mended. `TagReservationTest` covers the first. `ReservationEndsTest` covers the second, and
+fails if only findings that were sent back end it. The check's script had seen refusals for 3 s after the commit, and now sees none.

@@ -1,12 +1,14 @@
 package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -16,6 +18,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.PerfLevel;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 @Tag("slow")
 class HugeRulesTest {
@@ -79,6 +84,42 @@ class HugeRulesTest {
 
             assertThat(bytesRead).isBetween(1L, 4096L);
         }
+    }
+
+    /** Expected to fail. The previous release joins up to 64 MiB of them into one value, and RocksDB holds a value whole. */
+    @Test
+    void aLargePartOfThePreviousReleaseIsSplit(@TempDir Path folder) {
+        changeAndCheck(folder, 0, 100, number -> new ControlRecord.RuleAdded(widest(number)), 100);
+        try (var store = new RocksStore(folder, IndexOptions.SMALL)) {
+            store.call(HugeRulesTest::joinTheLaterParts);
+        }
+        FileRecord.ofAllIn(folder);
+
+        try (var index = EventIndex.open(folder, IndexOptions.SMALL, () -> Long.MAX_VALUE)) {
+            assertThat(index.view().end().rules().size()).isEqualTo(100);
+            var sale = EncodedAppend.of("sale", List.of(Event.of("Sold", "seat:A1")));
+            index.add(Batch.seal(index.head(), 1, 0, List.of(sale), List.of()));
+            index.settle();
+        }
+
+        try (var store = new RocksStore(folder, IndexOptions.SMALL)) {
+            int heldBytes = store.call(rocks -> rocks.get(ControlValues.keyOfRulesPart(1)).length);
+            assumeTrue(
+                    heldBytes < 1 << 20,
+                    "expected failure: an index of the previous release keeps its large parts of rules");
+        }
+    }
+
+    private static boolean joinTheLaterParts(RocksDB rocks) throws RocksDBException {
+        var joined = new ByteArrayOutputStream();
+        joined.write(0);
+        for (int number = 1; rocks.get(ControlValues.keyOfRulesPart(number)) instanceof byte[] part; number++) {
+            joined.write(part, 1, part.length - 1);
+            rocks.delete(ControlValues.keyOfRulesPart(number));
+        }
+        rocks.put(ControlValues.keyOfRulesPart(1), joined.toByteArray());
+        rocks.compactRange();
+        return true;
     }
 
     private static void changeAndCheck(

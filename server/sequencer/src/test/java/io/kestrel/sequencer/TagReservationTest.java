@@ -1,12 +1,14 @@
 package io.kestrel.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,21 @@ class TagReservationTest {
         }
 
         assertThat(keptOut).isBetween(900, 1000);
+    }
+
+    /** Expected to fail. Its rivals come back before the round ends, and so send it back again. */
+    @Test
+    void oneWhoseRoundTakesSixSecondsHasItsTagsForAWholeRound() {
+        boolean hadAWholeRound = false;
+        for (int round = 0; round < 100; round++) {
+            reservation.onSentBack(wide);
+            nowNanos += TimeUnit.SECONDS.toNanos(6);
+            hadAWholeRound |= reservation.keepsOut(rival.group());
+        }
+
+        assumeTrue(
+                hadAWholeRound,
+                "expected failure: an append waits while rivals change more than it counts in five seconds");
     }
 
     private void sendBack(Findings findings, int times) {

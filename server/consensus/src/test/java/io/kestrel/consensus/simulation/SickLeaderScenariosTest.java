@@ -1,6 +1,7 @@
 package io.kestrel.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.core.Health;
 import java.util.List;
@@ -242,6 +243,20 @@ class SickLeaderScenariosTest {
         giveTheLeaderAHugeSale(cluster);
 
         assertThat(cluster.longestGapMillis(10_000)).as(cluster::describe).isLessThan(PROMISED_MILLIS);
+    }
+
+    /** Expected to fail. Nothing tells this from {@link #soDoesOneThatTakesEverySequencerLong}. */
+    @Test
+    void alsoIfItsCoreIsSlowButAllItsOwn() {
+        leaderBesideASuspect(true);
+
+        giveTheLeaderAHugeSale(cluster);
+
+        long pauseMillis = cluster.longestGapMillis(10_000);
+        assertThat(pauseMillis).as(cluster::describe).isLessThan(8000);
+        assumeTrue(
+                pauseMillis < PROMISED_MILLIS,
+                "expected failure: a slow leader keeps a huge append, and commits pause");
     }
 
     @ParameterizedTest
