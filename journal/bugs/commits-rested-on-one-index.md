@@ -87,7 +87,7 @@ All were found by reading, except the last.
 - **Commits paused for one to four seconds when the last other voter lost its index.** The leader waited a second for any
   voter that could not check, and a voter called itself stuck only after three. Now the voter decides (`IndexLag`): a lost
   index is not waited for, and a starting or stuck one for a second. So a starved voter is done without sooner.
-  `IndexLagTest` is new with that class, and was not seen to fail.
+  All three cases of `IndexLagTest` fail if a lost index is waited for, and the others for three seconds.
 - **A leader whose index lacked a rule started no audit,** and the appends under that rule hung. A difference in the rules
   always passed for a change between two heads. An opinion now names its head, and it is a dispute if the leader had the
   same rules there. `DisputedIndexTest.aLeaderWhoseIndexLacksARuleIsAuditedToo` was seen to fail. An opinion has 16 bytes more.
@@ -113,12 +113,38 @@ checks. That needs no second node, so it covers sole voters and replicas too.
 `FlippedMemoryTest` and `FlippedWindowTest` flip bits in each of those arrays. All 20 cases were run without the fix, and
 19 failed. A memtable now ends at two million events, not four, and a look-up in a page of summaries sums its 4 KiB.
 
+## The fourth fix: single fields and maps
+
+Two sweeps flipped bits in each number, array and set that the index and the window can reach, and changed the keys of the
+window's maps. In the window 13 kinds of place changed a verdict. In the index 11 of 165 changed an answer. Reading found two more.
+
+| Where | Check |
+|---|---|
+| The window's ends, and each slice's | Each is also known to its neighbour, and they are compared before each verdict |
+| Postings of hot tags, their number, the starts of appends, and the number of amounts | Parity. A kept set of bits must have as many as there are postings |
+| Closed keys, amounts and types in the window | `NameMap` keeps no key or hash, and reads each name from the chains |
+| The index's head, origin and layers | A sum, which each question checks |
+| A memtable's newest key time, and cached codes of types | Parity |
+| Its closed keys and rows | A checksum. A search of rows checks the entry on each side of where it ends |
+| A run's list of partitions | A checksum for each fence, checked in the same way |
+
+`FlippedWindowFieldsTest.noVerdictChanges` and `RunTest.aFlippedBitInItsList…` were seen to fail. The new cases of
+`FlippedMemoryTest` are the places of the index's sweep, which was not kept, since it flips fields under running threads.
+
+It costs a walk over the slices for each append, a decoded name for each look-up by type, a second search for each row,
+and 24 bytes for each row and closed key in a memtable. None of that was timed.
+
+A second window, asked the same and compared, would have covered references too. It lost by reasoning: one wide append
+already takes several windows' worth of a small heap, and it leaves what follows.
+
 ## What stays open
 
-- **Some memory still answers unchecked:** the window's postings of hot tags, recently closed
-  keys, rows and rules, a run's list of partitions, single fields, references, and requests under way. Two flips in one
-  word pass its parity. A read that this misleads can still have a seat sold twice.
-  `FlippedMemoryTest.norIfItIsInASingleField` is expected to fail.
+- **No check can cover a request under way.** Whatever is compared last, the value that is then acted on lies in one place,
+  and so do the code and the JVM's references, headers and maps. Only ECC memory covers those, or voters that each judge
+  every append and clients that compare their answers, which is another protocol.
+  `FlippedWindowFieldsTest.norIfTheBitIsOfAnAppendThatIsUnderWay` is expected to fail.
+- Rules in memory and the reason of a key that the window has closed are plain objects with no checksum. A second voter
+  checks the rules. Two flips in one word pass its parity, and a sweep finds only what its questions touch.
 - That a merge has left out a stretch between or after its tables is known only as it ends, a moment after RocksDB has
   installed it.
 - A program that rewrites a file with right checksums, and sets its time back, is found only by the audit.

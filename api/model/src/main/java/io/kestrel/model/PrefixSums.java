@@ -15,17 +15,24 @@ public final class PrefixSums {
     /** Each has the sum through its position, and after the position a bit that makes its parity even. A reader takes {@link #size} first. */
     private volatile long[] rows = new long[ROW];
 
+    /** Followed by such a bit too. */
     private volatile int size;
 
     public void add(long position, long amount) {
-        int count = size;
+        int count = size();
         Int128 sum = ofFirst(count).plus(Int128.of(amount));
         if (ROW * count == rows.length) rows = Arrays.copyOf(rows, 2 * ROW * count);
         long[] all = rows;
         all[ROW * count + POSITION] = (position << 1) | (Long.bitCount((position << 1) ^ sum.high() ^ sum.low()) & 1);
         all[ROW * count + HIGH] = sum.high();
         all[ROW * count + LOW] = sum.low();
-        size = count + 1;
+        size = ((count + 1) << 1) | (Integer.bitCount(count + 1) & 1);
+    }
+
+    private int size() {
+        int stored = size;
+        requireEven(stored);
+        return stored >> 1;
     }
 
     /** How many amounts lie in {@code (after, through]}. */
@@ -46,15 +53,18 @@ public final class PrefixSums {
     /** @throws IllegalStateException if a bit of that row has flipped */
     private static long positionIn(long[] all, int row) {
         long stored = all[ROW * row + POSITION];
-        Invariants.check(
-                (Long.bitCount(stored ^ all[ROW * row + HIGH] ^ all[ROW * row + LOW]) & 1) == 0,
-                "a bit has flipped in a sum of amounts. Check this machine's memory");
+        requireEven(stored ^ all[ROW * row + HIGH] ^ all[ROW * row + LOW]);
         return stored >> 1;
+    }
+
+    private static void requireEven(long bits) {
+        Invariants.check(
+                (Long.bitCount(bits) & 1) == 0, "a bit has flipped in a sum of amounts. Check this machine's memory");
     }
 
     private int countThrough(long position) {
         int low = 0;
-        int high = size;
+        int high = size();
         long[] all = rows;
         while (low < high) {
             int middle = (low + high) >>> 1;

@@ -310,8 +310,11 @@ public final class EventIndex implements AutoCloseable {
 
     /** The index as of its present head. */
     public IndexView view() {
+        IndexHead end = memory.end();
+        // The summaries have their own copy of the origin.
+        long checksum = LayeredView.checksumOf(end, summaries.originPosition());
         return new LayeredView(
-                memory.end(), originPosition, memory, files, keyFilter, summaries, typeCodes, walkedBalances);
+                end, originPosition, memory, files, keyFilter, summaries, typeCodes, walkedBalances, checksum);
     }
 
     /** The position through which the files reach: what a restart would not have to replay. */

@@ -19,6 +19,7 @@ final class NameChains {
     private static final int TYPICAL_NAME_BYTES = 16;
 
     private final int hashMask;
+    private final int hashMaskComplement;
 
     /** Each holds a hash, then the newest entry that has it, plus one, then its parity. Zero is free. */
     private long[] slots;
@@ -30,11 +31,12 @@ final class NameChains {
     private int[] previous;
     private int[] values;
     private int[] checksums;
-    private int size;
+    private int storedSize = withParity(0);
 
     /** @param hashMask lets a test make hashes collide */
     NameChains(int expected, int hashMask) {
         this.hashMask = hashMask;
+        this.hashMaskComplement = ~hashMask;
         int capacity = expected + expected / 16 + 1;
         slots = new long[slotsFor(expected)];
         text = new byte[TYPICAL_NAME_BYTES * capacity];
@@ -47,12 +49,17 @@ final class NameChains {
     /** Empties it for another slice. */
     NameChains cleared() {
         Arrays.fill(slots, 0);
-        size = 0;
+        storedSize = withParity(0);
         return this;
     }
 
     /** Copies the name in, and returns its entry. It is in no chain until it is given to {@link #link}. */
     int add(FlatGroup group, int name) {
+        return add(group.bytes(), group.offset(name), group.length(name));
+    }
+
+    int add(byte[] utf8, int offset, int length) {
+        int size = withoutParity(storedSize);
         if (size == values.length) {
             values = Arrays.copyOf(values, size + size / 2 + 1);
             previous = Arrays.copyOf(previous, values.length);
@@ -62,12 +69,13 @@ final class NameChains {
         if (size >= slots.length / 4 * 3) rehash(2 * slots.length);
 
         int start = starts[size];
-        int end = start + group.length(name);
+        int end = start + length;
         if (end > text.length) text = Arrays.copyOf(text, end + end / 4);
-        System.arraycopy(group.bytes(), group.offset(name), text, start, end - start);
+        System.arraycopy(utf8, offset, text, start, length);
         starts[size + 1] = end;
         checksums[size] = checksumOf(size);
-        return size++;
+        storedSize = withParity(size + 1);
+        return size;
     }
 
     void link(int entry, int hash, int value) {
@@ -100,7 +108,7 @@ final class NameChains {
         return sum;
     }
 
-    private static void requireIntact(boolean isIntact) {
+    static void requireIntact(boolean isIntact) {
         check(isIntact, "a bit has flipped in the leader's window. Check this machine's memory");
     }
 
@@ -134,6 +142,7 @@ final class NameChains {
     }
 
     private int slotOf(int hash) {
+        requireIntact(hashMask == ~hashMaskComplement);
         for (int at = hash & (slots.length - 1); ; at = (at + 1) & (slots.length - 1)) {
             requireIntact((Long.bitCount(slots[at]) & 1) == 0);
             if (slots[at] == 0 || (int) (slots[at] >> 32) == hash) return at;

@@ -1,23 +1,25 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.NameChains.requireIntact;
+import static io.kestrel.sequencer.NameChains.withParity;
+import static io.kestrel.sequencer.NameChains.withoutParity;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Ascending offsets of events in a {@link Slice}. */
-final class Postings {
+/** Ascending offsets of events in a {@link Slice}. They and their number have parity, as the {@link NameChains} do. */
+final class Postings implements NameMap.Named {
     /** Fewer are quick to turn into bits again, and keeping those would take more memory than the window allows for. */
     private static final int LEAST_TO_KEEP_BITS = 32;
 
     private final IntFunction<String> typeAtOffset;
     private int[] offsets = new int[2];
-    private int size;
+    private int size = withParity(0);
 
     /** Made on first use, since few tags are ever asked about while they are in the window. */
-    private @Nullable Map<String, Postings> byType;
+    private @Nullable NameMap<Postings> byType;
 
     private @Nullable BitSet keptBits;
 
@@ -26,45 +28,67 @@ final class Postings {
     }
 
     void add(int offset) {
-        if (size == offsets.length) offsets = Arrays.copyOf(offsets, size * 2);
-        offsets[size++] = offset;
+        int count = size();
+        if (count == offsets.length) offsets = Arrays.copyOf(offsets, count * 2);
+        offsets[count] = withParity(offset);
+        size = withParity(count + 1);
         if (byType != null) addByType(byType, offset);
         if (keptBits != null) keptBits.set(offset);
     }
 
     int size() {
-        return size;
+        return withoutParity(size);
+    }
+
+    private int offset(int index) {
+        return withoutParity(offsets[index]);
     }
 
     /** The offsets as a set, which the caller must not change. */
     BitSet bits() {
-        if (keptBits != null) return keptBits;
+        if (keptBits != null) {
+            requireIntact(keptBits.cardinality() == size());
+            return keptBits;
+        }
         BitSet bits = new BitSet(newest() + 1);
-        for (int i = 0; i < size; i++) bits.set(offsets[i]);
-        if (size >= LEAST_TO_KEEP_BITS) keptBits = bits;
+        for (int i = 0; i < size(); i++) bits.set(offset(i));
+        if (size() >= LEAST_TO_KEEP_BITS) keptBits = bits;
         return bits;
     }
 
     int newest() {
-        return offsets[size - 1];
+        return offset(size() - 1);
     }
 
     int countFrom(int offset) {
-        int found = Arrays.binarySearch(offsets, 0, size, offset);
-        return size - (found >= 0 ? found : -found - 1);
+        int low = 0;
+        for (int high = size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (offset(middle) < offset) low = middle + 1;
+            else high = middle;
+        }
+        return size() - low;
     }
 
     @Nullable
     Postings ofType(String type) {
         if (byType == null) {
-            byType = new HashMap<>();
-            for (int i = 0; i < size; i++) addByType(byType, offsets[i]);
+            byType = new NameMap<>();
+            for (int i = 0; i < size(); i++) addByType(byType, offset(i));
         }
         return byType.get(type);
     }
 
-    private void addByType(Map<String, Postings> split, int offset) {
-        split.computeIfAbsent(typeAtOffset.apply(offset), _ -> new Postings(typeAtOffset))
-                .add(offset);
+    /** The type, of those that {@link #ofType} gives. */
+    @Override
+    public String name() {
+        return typeAtOffset.apply(offset(0));
+    }
+
+    private void addByType(NameMap<Postings> split, int offset) {
+        Postings known = split.get(typeAtOffset.apply(offset));
+        Postings typed = known != null ? known : new Postings(typeAtOffset);
+        typed.add(offset);
+        if (known == null) split.add(typed);
     }
 }

@@ -107,6 +107,7 @@ public final class Sequencer {
     }
 
     public Verdict admit(Findings findings, ReceiptJudge receipts) {
+        window.requireIntact();
         check(canAdmit(findings), "the findings would leave something unchecked");
         check(
                 findings.asOf() <= window.tip(),

@@ -1,13 +1,16 @@
 package io.kestrel.sequencer;
 
+import static io.kestrel.sequencer.NameChains.withParity;
+import static io.kestrel.sequencer.NameChains.withoutParity;
+
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.Int128;
 import io.kestrel.model.Position;
-import io.kestrel.model.PrefixSums;
 import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.flat.NameHash;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,30 +27,45 @@ final class Slice {
     /** A tag that a clause has asked about: its events among the entries through {@code throughEntry}. */
     private static final class Asked {
         final Postings postings;
-        int throughEntry = NameChains.NONE;
+        int throughEntry = withParity(NameChains.NONE);
 
         Asked(Postings postings) {
             this.postings = postings;
         }
     }
 
+    private final class Closed implements NameMap.Named {
+        private final int keyEntry;
+        final Declined answer;
+
+        Closed(byte[] key, Declined answer) {
+            this.keyEntry = withParity(chains.add(key, 0, key.length));
+            this.answer = answer;
+        }
+
+        @Override
+        public String name() {
+            return chains.name(withoutParity(keyEntry));
+        }
+    }
+
     /** In the names of {@link WindowSize}: an answer, its reason and an entry in a map. */
     private static final int CLOSED_KEY_WEIGHT = 2;
 
-    /** The same for the first amount of a tag and type: their texts, a map and two entries. */
-    private static final int SUMS_WEIGHT = 5;
+    /** The same for the first amount of a tag and type: a map, two entries and the sums. */
+    private static final int SUMS_WEIGHT = 6;
 
     private static final int BYTES_A_NAME = 64;
-    private static final int CLOSED_HASH_MASK = (1 << 13) - 1;
+    private static final int CLOSED_HASH_MASK = (1 << 13) - 2;
 
     /** A balance of up to this many events is found by looking at them. */
     private static final int MOST_WALKED = 4;
 
     private final long first;
     private final long closedBefore;
-    private final Map<String, Declined> closed = new HashMap<>();
+    private final NameMap<Closed> closed = new NameMap<>();
 
-    /** Rules out nearly every other key without decoding it. */
+    /** Rules out nearly every other key without decoding it. A key sets two neighbouring bits, and either will do. */
     private final BitSet closedHashes = new BitSet(0);
 
     /** A tag's value is its event's offset. A key's is the complement of its append's last offset. */
@@ -56,11 +74,11 @@ final class Slice {
     private final Postings everything = new Postings(this::typeAt);
     private final Map<String, Asked> asked = new HashMap<>();
 
-    /** By tag, and then by type. */
-    private final Map<String, Map<String, PrefixSums>> amounts = new HashMap<>();
+    private final SliceAmounts amounts;
 
+    /** For each event, its type's entry in the chains, and then whether it begins an append. With parity. */
     private int[] typeEntries = new int[16];
-    private final BitSet appendStarts = new BitSet();
+
     private int events;
     private long names;
 
@@ -68,6 +86,7 @@ final class Slice {
         this.closedBefore = closedBefore;
         this.first = after + 1;
         this.chains = empty;
+        this.amounts = new SliceAmounts(empty);
     }
 
     /** Ends this slice, so that another can have its memory. */
@@ -97,8 +116,9 @@ final class Slice {
     }
 
     void close(String key, Declined answer) {
-        closed.put(key, answer);
-        closedHashes.set(NameHash.of(key) & CLOSED_HASH_MASK);
+        closed.add(new Closed(key.getBytes(StandardCharsets.UTF_8), answer));
+        int bit = NameHash.of(key) & CLOSED_HASH_MASK;
+        closedHashes.set(bit, bit + 2);
         names += CLOSED_KEY_WEIGHT
                 + weightOf(key.length())
                 + weightOf(answer.tag().length());
@@ -106,14 +126,14 @@ final class Slice {
 
     Committed add(FlatGroup group, int member) {
         long from = last() + 1;
-        appendStarts.set(events);
         for (int event = group.firstEvent(member); event < group.endOfEvents(member); event = group.next(event)) {
-            beginEvent(copy(group, group.type(event, 0)));
+            int typeEntry = copy(group, group.type(event, 0));
+            beginEvent(typeEntry, event == group.firstEvent(member));
             for (int number = 0; number < group.tags(event); number++) {
                 int tag = group.tag(event, number);
-                chains.link(copy(group, tag), group.hash(tag), events - 1);
-                if (group.amount(tag) != FlatGroup.NO_AMOUNT)
-                    addAmount(group.text(tag), typeAt(events - 1), group.amount(tag));
+                int tagEntry = copy(group, tag);
+                chains.link(tagEntry, group.hash(tag), events - 1);
+                if (group.amount(tag) != FlatGroup.NO_AMOUNT) addAmount(tagEntry, typeEntry, group.amount(tag));
             }
         }
 
@@ -122,21 +142,13 @@ final class Slice {
         return new Committed(Position.of(from), Position.of(last()), false);
     }
 
-    private void addAmount(String tag, String type, long amount) {
-        Map<String, PrefixSums> byType = amounts.computeIfAbsent(tag, _ -> HashMap.newHashMap(1));
-        names += byType.containsKey(type) ? 1 : SUMS_WEIGHT + weightOf(tag.length() + type.length());
-        byType.computeIfAbsent(type, _ -> new PrefixSums()).add(last(), amount);
+    private void addAmount(int tagEntry, int typeEntry, long amount) {
+        names += amounts.add(tagEntry, typeEntry, last(), amount) ? SUMS_WEIGHT : 1;
     }
 
     /** See {@link EventCounts#sum}. */
     Int128 sum(String tag, List<String> types, long after) {
-        Map<String, PrefixSums> byType = amounts.get(tag);
-        Int128 sum = Int128.ZERO;
-        if (byType == null) return sum;
-        for (String type : types.isEmpty() ? byType.keySet() : types) {
-            if (byType.get(type) instanceof PrefixSums ofType) sum = sum.plus(ofType.sum(after, last()));
-        }
-        return sum;
+        return amounts.sum(tag, types, after, last());
     }
 
     private int copy(FlatGroup group, int name) {
@@ -148,9 +160,9 @@ final class Slice {
         return 1 + nameBytes / BYTES_A_NAME;
     }
 
-    private void beginEvent(int typeEntry) {
+    private void beginEvent(int typeEntry, boolean beginsAppend) {
         if (events == typeEntries.length) typeEntries = Arrays.copyOf(typeEntries, 2 * events);
-        typeEntries[events] = NameChains.withParity(typeEntry);
+        typeEntries[events] = withParity((typeEntry << 1) | (beginsAppend ? 1 : 0));
         everything.add(events++);
     }
 
@@ -160,12 +172,13 @@ final class Slice {
         for (int entry = chains.newest(group.hash(key)); entry != NameChains.NONE; entry = chains.previous(entry)) {
             if (chains.value(entry) >= 0 || !chains.is(entry, group, key)) continue;
             int lastOffset = ~chains.value(entry);
-            return new Committed(
-                    Position.of(first + appendStarts.previousSetBit(lastOffset)),
-                    Position.of(first + lastOffset),
-                    true);
+            int firstOffset = lastOffset;
+            while ((withoutParity(typeEntries[firstOffset]) & 1) == 0) firstOffset--;
+            return new Committed(Position.of(first + firstOffset), Position.of(first + lastOffset), true);
         }
-        return closedHashes.get(group.hash(key) & CLOSED_HASH_MASK) ? closed.get(group.text(key)) : null;
+        int bit = group.hash(key) & CLOSED_HASH_MASK;
+        if (!closedHashes.get(bit) && !closedHashes.get(bit + 1)) return null;
+        return closed.get(group.text(key)) instanceof Closed known ? known.answer : null;
     }
 
     long touch(FlatGroup group) {
@@ -291,19 +304,19 @@ final class Slice {
         Asked known = asked.computeIfAbsent(tag, _ -> new Asked(new Postings(this::typeAt)));
         int[] offsets = {};
         int found = 0;
-        for (int entry = newest; entry > known.throughEntry; entry = chains.previous(entry)) {
+        for (int entry = newest; entry > withoutParity(known.throughEntry); entry = chains.previous(entry)) {
             if (chains.value(entry) < 0 || !chains.name(entry).equals(tag)) continue;
             if (found == offsets.length) offsets = Arrays.copyOf(offsets, 2 * found + 2);
             offsets[found++] = chains.value(entry);
         }
         while (found > 0) known.postings.add(offsets[--found]);
-        known.throughEntry = newest;
+        known.throughEntry = withParity(newest);
         if (known.postings.size() > 0) return known.postings;
         asked.remove(tag);
         return null;
     }
 
     private String typeAt(int offset) {
-        return chains.name(NameChains.withoutParity(typeEntries[offset]));
+        return chains.name(withoutParity(typeEntries[offset]) >> 1);
     }
 }

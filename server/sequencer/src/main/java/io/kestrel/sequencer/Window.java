@@ -41,6 +41,19 @@ final class Window implements EventCounts {
         return position >= start && closedKeys >= closedAtStart;
     }
 
+    /** Each end of a slice is also known to its neighbour, so a flipped bit in one shows. */
+    void requireIntact() {
+        long position = start;
+        long closedKeys = closedAtStart;
+        for (int i = 0; i < slices.size(); i++) {
+            Slice slice = slices.get(i);
+            NameChains.requireIntact(slice.start() == position && slice.closedBefore() == closedKeys);
+            position = slice.last();
+            closedKeys = slice.closedThrough();
+        }
+        NameChains.requireIntact(position == tip && closedKeys == closedAtTip);
+    }
+
     long tip() {
         return tip;
     }
@@ -86,6 +99,7 @@ final class Window implements EventCounts {
     }
 
     void forgetThrough(long position, long closedKeys, Consumer<Slice> beforeForgetting) {
+        requireIntact();
         allIndexed = position >= tip && closedKeys >= closedAtTip;
         while (!slices.isEmpty()
                 && slices.getFirst() instanceof Slice oldest

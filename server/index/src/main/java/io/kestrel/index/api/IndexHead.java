@@ -10,4 +10,9 @@ import java.util.OptionalLong;
  * @param closedKeys how many keys the log has closed. It is to them what a position is to events.
  * @param digest the {@code ContentDigest} of the log this far; empty if an earlier release indexed part of it
  */
-public record IndexHead(ChainHead chain, long closedKeys, RuleSet rules, OptionalLong digest) {}
+public record IndexHead(ChainHead chain, long closedKeys, RuleSet rules, OptionalLong digest) {
+    /** Changes with either of its counts. */
+    public long checksum() {
+        return chain.position() + closedKeys;
+    }
+}

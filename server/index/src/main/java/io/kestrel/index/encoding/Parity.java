@@ -17,6 +17,15 @@ public final class Parity {
         return word;
     }
 
+    /** A number that leaves a bit to spare, followed by its parity. */
+    public static long packed(long number) {
+        return evened(number << 1, 0);
+    }
+
+    public static long unpacked(long word) {
+        return checked(word) >> 1;
+    }
+
     public static DamagedIndexException flipped() {
         return new DamagedIndexException("a bit has flipped in the index's memory. Check this machine's memory");
     }

@@ -41,9 +41,9 @@ public final class TypeCodes {
     }
 
     public int codeOf(String type) {
-        if (asked.get(type) instanceof Integer code) return code;
+        if (asked.get(type) instanceof Integer packed) return (int) Parity.unpacked(packed);
         int code = types.find(Name.type(type)) + 1;
-        if (code != UNCODED) asked.put(type, code);
+        if (code != UNCODED) asked.put(type, (int) Parity.packed(code));
         return code;
     }
 

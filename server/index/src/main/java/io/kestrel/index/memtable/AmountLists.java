@@ -17,10 +17,15 @@ final class AmountLists {
     private static final int LIST_BYTES = 64;
 
     /** One type's amounts on a tag, and the other types' behind them. */
-    record OfTag(int code, PrefixSums amounts, @Nullable OfTag next) {
+    record OfTag(
+            int packedCode, PrefixSums amounts, @Nullable OfTag next) {
+        int code() {
+            return (int) Parity.unpacked(packedCode);
+        }
+
         long amountAt(long position, int typeCode) {
             OfTag list = this;
-            while (list != null && list.code != typeCode) list = list.next;
+            while (list != null && list.code() != typeCode) list = list.next;
             try {
                 return list == null || list.amounts.count(position - 1, position) == 0
                         ? PostingRun.NO_AMOUNT
@@ -38,9 +43,9 @@ final class AmountLists {
         if (number >= byTag.length) byTag = Arrays.copyOf(byTag, ArrayGrowth.toHold(number + 1));
         @Nullable OfTag[] all = byTag;
         OfTag list = all[number];
-        while (list != null && list.code != typeCode) list = list.next;
+        while (list != null && list.code() != typeCode) list = list.next;
         if (list == null) {
-            list = new OfTag(typeCode, new PrefixSums(), all[number]);
+            list = new OfTag((int) Parity.packed(typeCode), new PrefixSums(), all[number]);
             all[number] = list;
             listBytes += LIST_BYTES;
         }
@@ -60,7 +65,8 @@ final class AmountLists {
         try {
             for (OfTag list = of(number); list != null; list = list.next)
                 sums = sums.plus(
-                        list.code, new AmountSum(list.amounts.count(after, through), list.amounts.sum(after, through)));
+                        list.code(),
+                        new AmountSum(list.amounts.count(after, through), list.amounts.sum(after, through)));
             return sums;
         } catch (IllegalStateException _) {
             throw Parity.flipped();

@@ -28,6 +28,13 @@ public record Layers(List<Memtable> memtables, long flushedThrough) {
         return memtableIndex + 1 < memtables.size() ? memtables.get(memtableIndex + 1).after : Long.MAX_VALUE;
     }
 
+    /** Changes with any one of its positions. */
+    long checksum() {
+        long sum = flushedThrough;
+        for (int i = 0; i < memtables.size(); i++) sum += memtables.get(i).after;
+        return sum;
+    }
+
     Layers withNewMemtable(Memtable memtable) {
         return new Layers(Stream.concat(memtables.stream(), Stream.of(memtable)).toList(), flushedThrough);
     }

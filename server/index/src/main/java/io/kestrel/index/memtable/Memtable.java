@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Memtable {
     private static final VarHandle RANGE = MethodHandles.arrayElementVarHandle(long[].class);
 
-    private static final int ARRAY_OVERHEAD_BYTES = 24;
+    private static final int CLOSED_KEY_OVERHEAD_BYTES = 48;
 
     /** This part holds the events after this position. */
     public final long after;
@@ -48,18 +48,21 @@ public final class Memtable {
     /** For each key, the distances from {@link #after} to its first and last events. For a closed one, the complement of its place in {@link #closedKeys}. A bit of {@link Parity} follows. */
     private volatile long[] keyRanges;
 
-    /** As {@link ControlValues} stores them. */
-    private volatile byte[][] closedKeys = {};
+    private volatile ClosedKey[] closedKeys = {};
 
     private int closedCount;
     private long closedBytes;
     private long digest;
 
-    private volatile long newestKeyTime = KeyNames.NO_TIME;
+    private volatile long newestKeyTime = Parity.packed(KeyNames.NO_TIME);
 
     /** Keeps the compiler from removing the touches. */
     @SuppressWarnings("unused")
     private long touched;
+
+    /** @param value as {@link ControlValues} stores it */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record ClosedKey(byte[] value, int checksum) {}
 
     /** A memtable's empty arrays. */
     record Storage(NameTable terms, PostingLists postings, NameTable keys, long[] keyRanges) {}
@@ -112,24 +115,24 @@ public final class Memtable {
     void addKeys(NameGroup names, long[] firsts, long[] lasts) {
         touched = keys.guessAll(names);
         keys.addAll(names);
-        long newest = newestKeyTime;
+        long newest = Parity.unpacked(newestKeyTime);
         for (int i = 0; i < names.size(); i++) {
             setRange(names.numbers[i], ((firsts[i] - after) << 32) | (lasts[i] - after));
             newest = Math.max(newest, names.keyTime(i));
         }
-        newestKeyTime = newest;
+        newestKeyTime = Parity.packed(newest);
     }
 
     void addClosedKey(Name key, Declined answer) {
         byte[] value = ControlValues.encode(answer);
         if (closedCount == closedKeys.length)
             closedKeys = Arrays.copyOf(closedKeys, ArrayGrowth.toHold(closedCount + 1));
-        closedKeys[closedCount] = value;
+        closedKeys[closedCount] = new ClosedKey(value, Arrays.hashCode(value));
         digest += ContentDigest.ofClosedKey(key.bytes, value);
-        closedBytes += ARRAY_OVERHEAD_BYTES + value.length;
+        closedBytes += CLOSED_KEY_OVERHEAD_BYTES + value.length;
         setRange(keys.add(key.bytes, 0, key.bytes.length, key.hash), ~(long) closedCount++);
         long time = KeyNames.time(key.bytes, 0);
-        if (time > newestKeyTime) newestKeyTime = time;
+        if (time > Parity.unpacked(newestKeyTime)) newestKeyTime = Parity.packed(time);
     }
 
     void changeRow(byte[] key, byte[] value) {
@@ -139,18 +142,20 @@ public final class Memtable {
     private void setRange(int number, long range) {
         if (number >= keyRanges.length) keyRanges = Arrays.copyOf(keyRanges, ArrayGrowth.toHold(number + 1));
         if (keyRanges[number] != 0) digest -= digestOfKey(number);
-        RANGE.setRelease(keyRanges, number, Parity.evened(range << 1, 0));
+        RANGE.setRelease(keyRanges, number, Parity.packed(range));
     }
 
-    private static long rangeIn(long stored) {
-        return Parity.checked(stored) >> 1;
+    private byte[] closedKey(long range) {
+        ClosedKey stored = closedKeys[(int) ~range];
+        if (Arrays.hashCode(stored.value) != stored.checksum) throw Parity.flipped();
+        return stored.value;
     }
 
     /** A log may hold a key twice, and a memtable then keeps only the later. */
     private long digestOfKey(int number) {
-        long range = rangeIn(keyRanges[number]);
+        long range = Parity.unpacked(keyRanges[number]);
         return range < 0
-                ? ContentDigest.ofClosedKey(keys.name(number), closedKeys[(int) ~range])
+                ? ContentDigest.ofClosedKey(keys.name(number), closedKey(range))
                 : ContentDigest.ofKey(keys.digest(number), after + (range >>> 32), after + (int) range);
     }
 
@@ -218,8 +223,8 @@ public final class Memtable {
 
     /** The key's value as the files have it. Once the memtable is immutable. */
     public void keyValueInto(int keyNumber, ReusedBytes value, Varints.Writer scratch) {
-        long range = rangeIn(keyRanges[keyNumber]);
-        if (range < 0) value.set(closedKeys[(int) ~range], 0, closedKeys[(int) ~range].length);
+        long range = Parity.unpacked(keyRanges[keyNumber]);
+        if (range < 0) value.set(closedKey(range), 0, closedKey(range).length);
         else
             scratch.add(after + (range >>> 32))
                     .add((int) range - (range >>> 32))
@@ -262,15 +267,15 @@ public final class Memtable {
     }
 
     public @Nullable KeyState lookUp(byte[] key, int length, long hash) {
-        if (KeyNames.time(key, 0) > newestKeyTime) return null;
+        if (KeyNames.time(key, 0) > Parity.unpacked(newestKeyTime)) return null;
         return keyState(keys.lookUp(key, 0, length, hash));
     }
 
     public @Nullable KeyState keyState(int keyNumber) {
         long[] ranges = keyRanges;
         if (keyNumber == NameTable.ABSENT || keyNumber >= ranges.length) return null;
-        long range = rangeIn((long) RANGE.getAcquire(ranges, keyNumber));
-        if (range < 0) return ControlValues.decodeClosedKey(closedKeys[(int) ~range]);
+        long range = Parity.unpacked((long) RANGE.getAcquire(ranges, keyNumber));
+        if (range < 0) return ControlValues.decodeClosedKey(closedKey(range));
         return range == 0 ? null : new KeyRange(after + (range >>> 32), after + (int) range);
     }
 

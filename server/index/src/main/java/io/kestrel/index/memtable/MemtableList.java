@@ -8,6 +8,7 @@ import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.IndexCheckpoint.BegunBatch;
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,22 @@ public final class MemtableList {
     private static final int MAX_UNFLUSHED_MEMTABLES = 4;
     /** Bounds the probes of a question when memtables are small, as they are when age freezes them. */
     private static final int MAX_MEMTABLES = 12;
+
+    /** Every answer rests on a few positions, so they are checked as the postings are. */
+    private record Summed<T>(T value, long checksum) {
+        static Summed<IndexHead> of(IndexHead end) {
+            return new Summed<>(end, end.checksum());
+        }
+
+        static Summed<Layers> of(Layers layers) {
+            return new Summed<>(layers, layers.checksum());
+        }
+
+        T checked(ToLongFunction<T> sum) {
+            if (sum.applyAsLong(value) != checksum) throw Parity.flipped();
+            return value;
+        }
+    }
 
     private final IndexOptions options;
     private final TypeCodes typeCodes;
@@ -46,11 +64,11 @@ public final class MemtableList {
     private ChainHead activeAfter;
     private boolean activeChangesRules;
 
-    private volatile IndexHead end;
+    private volatile Summed<IndexHead> end;
     private volatile @Nullable BegunBatch begun;
     private volatile IndexCheckpoint flushedCheckpoint;
     private volatile int toFlush;
-    private volatile Layers layers;
+    private volatile Summed<Layers> layers;
     private volatile double activeFull;
     private volatile DoubleSupplier phase = () -> MemtableSwap.NO_PHASE;
     private volatile boolean closed;
@@ -66,12 +84,12 @@ public final class MemtableList {
         this.names = new BatchNames(typeCodes, true);
         this.swap = new MemtableSwap(options);
         this.requireSound = requireSound;
-        this.end = flushed;
+        this.end = Summed.of(flushed);
         this.activeAfter = flushed.chain();
         this.begun = checkpoint.begun();
         this.flushedCheckpoint = checkpoint;
         this.active = new Memtable(checkpoint.through());
-        this.layers = new Layers(List.of(active), checkpoint.through());
+        this.layers = Summed.of(new Layers(List.of(active), checkpoint.through()));
     }
 
     /** Has the next flush write the rules, changed or not. Call it before the first batch. */
@@ -85,11 +103,11 @@ public final class MemtableList {
     }
 
     public ChainHead head() {
-        return end.chain();
+        return end.value.chain();
     }
 
     public IndexHead end() {
-        return end;
+        return end.checked(IndexHead::checksum);
     }
 
     /** Where the files end. */
@@ -98,7 +116,7 @@ public final class MemtableList {
     }
 
     public Layers layers() {
-        return layers;
+        return layers.checked(Layers::checksum);
     }
 
     public void requireUsable() {
@@ -129,7 +147,7 @@ public final class MemtableList {
                 return false;
             }
             boolean wasSliced = begun != null;
-            end = finish(batch, wasSliced);
+            end = Summed.of(finish(batch, wasSliced));
             begun = null;
             activeFull = swap.onBatch(active, through);
             // Files that end within a batch cannot be copied, so they do not stay that way for long.
@@ -170,7 +188,7 @@ public final class MemtableList {
 
     /** Adds the control records, and returns the new head. */
     private IndexHead finish(Batch batch, boolean wasSliced) {
-        var changes = new ControlChanges(end, active);
+        var changes = new ControlChanges(end(), active);
         batch.forEachControlRecord(changes);
         if (changes.changesRules) {
             activeChangesRules = true;
@@ -179,7 +197,7 @@ public final class MemtableList {
         long added = names.finish(batch);
         // An earlier process may have added the first slices.
         if (wasSliced) added = names.digestOf(batch);
-        OptionalLong before = end.digest();
+        OptionalLong before = end().digest();
         return new IndexHead(
                 batch.head(),
                 changes.closedKeys,
@@ -217,14 +235,15 @@ public final class MemtableList {
     }
 
     private void startNextMemtable() {
-        var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end.closedKeys(), begun);
-        unflushed.add(new ImmutableMemtable(active, checkpoint, activeChangesRules ? end.rules() : null, end.digest()));
+        var checkpoint = new IndexCheckpoint(head(), typeCodes.assigned(), end().closedKeys(), begun);
+        unflushed.add(
+                new ImmutableMemtable(active, checkpoint, activeChangesRules ? end().rules() : null, end().digest()));
         toFlush = unflushed.size();
         activeAfter = head();
         activeChangesRules = false;
         active = swap.successor(active, checkpoint.through(), !closed);
         activeFull = 0;
-        layers = layers.withNewMemtable(active);
+        layers = Summed.of(layers().withNewMemtable(active));
         dropFlushedMemtables();
         changed.signalAll();
     }
@@ -262,7 +281,7 @@ public final class MemtableList {
         lock.lock();
         try {
             flushedCheckpoint = unflushed.remove().checkpoint();
-            layers = layers.withFlushedThrough(flushedCheckpoint.through());
+            layers = Summed.of(layers().withFlushedThrough(flushedCheckpoint.through()));
             toFlush = unflushed.size();
             dropFlushedMemtables();
             changed.signalAll();
@@ -272,14 +291,14 @@ public final class MemtableList {
     }
 
     private void dropFlushedMemtables() {
-        while (layers.memtables().size() > unflushed.size() + 1
-                && (layers.memtables().size() > MAX_MEMTABLES || heapBytes() > options.allMemtablesBytes())) {
-            layers = layers.withoutOldestMemtable();
+        while (layers().memtables().size() > unflushed.size() + 1
+                && (layers().memtables().size() > MAX_MEMTABLES || heapBytes() > options.allMemtablesBytes())) {
+            layers = Summed.of(layers().withoutOldestMemtable());
         }
     }
 
     private long heapBytes() {
-        return layers.memtables().stream().mapToLong(Memtable::heapBytes).sum();
+        return layers().memtables().stream().mapToLong(Memtable::heapBytes).sum();
     }
 
     /** Turns the writer and the readers away, and offers the flusher all that is left. */

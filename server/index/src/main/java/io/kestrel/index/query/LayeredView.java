@@ -9,6 +9,7 @@ import io.kestrel.index.api.Row;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
@@ -25,7 +26,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A view is only a position. Each question finds out afresh which events are in memory and which in the files. */
+/**
+ * A view is only a position. Each question finds out afresh which events are in memory and which in the files.
+ *
+ * @param checksum from {@link #checksumOf}, since the view of an idle log is kept for long
+ */
 public record LayeredView(
         IndexHead end,
         long originPosition,
@@ -34,9 +39,19 @@ public record LayeredView(
         KeyFilter keyFilter,
         TagSummaries summaries,
         TypeCodes typeCodes,
-        WalkedBalances walked)
+        WalkedBalances walked,
+        long checksum)
         implements IndexView {
     private static final long[] NOTHING = {};
+
+    public static long checksumOf(IndexHead end, long originPosition) {
+        return end.checksum() + originPosition;
+    }
+
+    private void requireUsable() {
+        memory.requireUsable();
+        if (checksumOf(end, originPosition) != checksum) throw Parity.flipped();
+    }
 
     @Override
     public long head() {
@@ -77,19 +92,19 @@ public record LayeredView(
     @Override
     public Outcome summarizeLatest(long after, byte[] tag, int offset, int length, TagSummary into) {
         TermProbe probe = SummaryRows.probeOf(into, typeCodes, false).aimAtTag(tag, offset, length);
-        memory.requireUsable();
+        requireUsable();
         return SummaryLookUp.fillLatest(
                 probe, Math.max(after, originPosition), head(), memory.layers(), summaries, files.mayRead());
     }
 
     private Outcome fill(TermProbe probe, long after) {
-        memory.requireUsable();
+        requireUsable();
         return SummaryLookUp.fill(
                 probe, Math.max(after, originPosition), head(), memory.layers(), summaries, files.mayRead());
     }
 
     private @Nullable QueryEvaluation evaluation(long after, long through, boolean backwards) {
-        memory.requireUsable();
+        requireUsable();
         var walk = new Walk(Math.max(after, originPosition), Math.min(through, head()), backwards);
         return walk.after() < walk.through()
                 ? new QueryEvaluation(memory.layers(), files, summaries, typeCodes, walk)
@@ -137,7 +152,7 @@ public record LayeredView(
     }
 
     private AmountSum walk(WalkedBalances.Question question, long after, long through) {
-        memory.requireUsable();
+        requireUsable();
         if (after == through) return AmountSum.ZERO;
         try (var evaluation =
                 new QueryEvaluation(memory.layers(), files, summaries, typeCodes, new Walk(after, through, false))) {
@@ -150,20 +165,20 @@ public record LayeredView(
 
     @Override
     public List<String> tags(String prefix, String after, int limit) {
-        memory.requireUsable();
+        requireUsable();
         return new TagListing(prefix, after, limit).from(memory.layers(), files);
     }
 
     @Override
     public @Nullable KeyState lookUp(byte[] utf8, int offset, int length) {
-        memory.requireUsable();
+        requireUsable();
         KeyState state = KeySearch.find(utf8, offset, length, memory.layers(), keyFilter, files);
         return state instanceof KeyRange range && range.last() > head() ? null : state;
     }
 
     @Override
     public List<String> keys(String family, String start, int limit) {
-        memory.requireUsable();
+        requireUsable();
         Layers layers = memory.layers();
         List<byte[]> names = new ArrayList<>();
         for (int i = 0; i < layers.memtables().size(); i++) {
@@ -180,20 +195,29 @@ public record LayeredView(
 
     @Override
     public List<Row> rows(byte[] from, byte[] before, int limit) {
-        memory.requireUsable();
+        requireUsable();
         return RowListing.list(from, before, limit, memory.layers(), files);
     }
 
     @Override
     public IndexView asOf(IndexHead earlier) {
         if (earlier.chain().position() > head()) throw new IllegalArgumentException("that end is beyond this view's");
-        return new LayeredView(earlier, originPosition, memory, files, keyFilter, summaries, typeCodes, walked);
+        return new LayeredView(
+                earlier,
+                originPosition,
+                memory,
+                files,
+                keyFilter,
+                summaries,
+                typeCodes,
+                walked,
+                checksumOf(earlier, summaries.originPosition()));
     }
 
     @Override
     public IndexView withoutFileReads() {
         return new LayeredView(
-                end, originPosition, memory, files.cachesOnly(), keyFilter, summaries, typeCodes, walked);
+                end, originPosition, memory, files.cachesOnly(), keyFilter, summaries, typeCodes, walked, checksum);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.kestrel.index.tags;
 import static io.kestrel.index.tags.Sections.CHECKSUM_BYTES;
 import static io.kestrel.index.tags.Sections.intAt;
 
+import io.kestrel.index.encoding.ContentDigest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,6 +73,12 @@ final class Fences {
     /** Where a piece begins, and so where the one before it ends. */
     static int offset(byte[] fences, int at, int piece) {
         return intAt(fences, at + TABLE_AT + piece * ROW_BYTES + Integer.BYTES);
+    }
+
+    static int checksumOfName(byte[] fences, int piece) {
+        int row = TABLE_AT + piece * ROW_BYTES;
+        return (int)
+                ContentDigest.ofBytes(fences, intAt(fences, row), intAt(fences, row + ROW_BYTES) - intAt(fences, row));
     }
 
     /** The only piece that can hold the name. */

@@ -1,5 +1,6 @@
 package io.kestrel.index.tags;
 
+import io.kestrel.index.encoding.Parity;
 import io.kestrel.index.tags.RunPartition.Part;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.NonBlockingFile;
@@ -8,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ final class Run {
     final long bytes;
 
     private final RunFooter footer;
+    private final int[] fenceChecksums;
     private final long salt;
     private final @Nullable NonBlockingFile prefetcher;
     private volatile FileChannel channel;
@@ -33,6 +36,8 @@ final class Run {
         this.channel = channel;
         this.bytes = channel.size();
         this.footer = readFooter();
+        this.fenceChecksums = new int[footer.partitions().size()];
+        Arrays.setAll(fenceChecksums, piece -> Fences.checksumOfName(footer.fences(), piece));
         this.salt = footer.span().fingerprint();
         this.prefetcher = NonBlockingFile.open(file);
     }
@@ -78,8 +83,15 @@ final class Run {
         return footer.partitions();
     }
 
+    /** It is right if the fences on both sides of it are intact. */
     int partitionFor(byte[] name, int length) {
-        return Fences.pieceFor(footer.fences(), 0, name, length);
+        byte[] fences = footer.fences();
+        if (Fences.count(fences, 0) != fenceChecksums.length) throw Parity.flipped();
+        int partition = Fences.pieceFor(fences, 0, name, length);
+        for (int piece = partition; piece <= partition + 1 && piece < fenceChecksums.length; piece++) {
+            if (Fences.checksumOfName(fences, piece) != fenceChecksums[piece]) throw Parity.flipped();
+        }
+        return partition;
     }
 
     boolean canPrefetch() {

@@ -160,6 +160,32 @@ class RunTest {
         }
     }
 
+    @Test
+    void aFlippedBitInItsListOfPartitionsSendsNoNameToAnother() throws IOException, ReflectiveOperationException {
+        var postings = makeUp(new SplittableRandom(1), 30_000, 0);
+        Run run = write(0, 1, new Listed(postings));
+        List<byte[]> names = List.copyOf(postings.keySet());
+        List<Integer> right = partitionsOf(names, run);
+        byte[] fences = ((RunFooter) field(run, "footer")).fences();
+        assertThat(right.getLast()).isGreaterThan(1);
+
+        for (int at = 0; at < fences.length; at++) {
+            fences[at] ^= 1;
+            try {
+                assertThat(partitionsOf(names, run).equals(right))
+                        .as("byte %d", at)
+                        .isTrue();
+            } catch (DamagedIndexException | IndexOutOfBoundsException | IllegalArgumentException _) {
+                // It gives no answer.
+            }
+            fences[at] ^= 1;
+        }
+    }
+
+    private static List<Integer> partitionsOf(List<byte[]> names, Run run) {
+        return names.stream().map(name -> run.partitionFor(name, name.length)).toList();
+    }
+
     private static Object field(Object owner, String name) throws ReflectiveOperationException {
         var field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
