@@ -34,3 +34,9 @@ lags would lose a row which an event that it has yet to apply moves to another p
 neither problem. `ViewTransactionBehaviour` has both, and `orFromOneOfTheApplication` is expected to fail on PostgreSQL.
 
 **With the fix taken out.** The two tests of other views fail on PostgreSQL when the trigger admits all.
+
+**Admitting the cascade was then tried,** by `pg_trigger_depth()`. `orFromOneOfTheApplication` passed, and a rebuild silently emptied the live version: it replayed a fan's leaving of long ago, and the cascade took the
+seat that she had bought since. `aRebuildsDeleteOfLongAgoTakesNoRowOfTheLiveVersion` shows that, and stays as a guard. The attempt was taken out.
+
+No other rule can do better. Two versions at different positions need the parent's row to be absent and present at once, and there is one row. Skipping the cascade leaves a broken foreign key, and the other version's own
+delete then finds no parent and keeps its rows. So the view stops, and the guide says to make the parent a table of the view.

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -296,8 +295,23 @@ abstract class ViewTransactionBehaviour extends ViewFixture {
                 "expected failure: a view stops if its delete cascades into another version's table");
     }
 
-    private boolean carriesOnAfterADeleteFrom(String parent) throws Exception {
-        IntFunction<RunningView> version = number -> start(View.named("seats", Query.ofTypes(type))
+    @Test
+    void aRebuildsDeleteOfLongAgoTakesNoRowOfTheLiveVersion() throws Exception {
+        database.execute("CREATE TABLE members (fan VARCHAR PRIMARY KEY)");
+        append("A:sold");
+        append("A:left");
+        Position returned = append("A:sold");
+        assertThat(startWithSeatsOf("members", 1).await(returned, PATIENCE)).isTrue();
+        List<String> live = database.select("SELECT fan FROM seats_v1");
+
+        RunningView rebuild = startWithSeatsOf("members", 2);
+        eventually().until(() -> hasStoppedOrReached(rebuild, returned));
+
+        assertThat(database.select("SELECT fan FROM seats_v1")).isNotEmpty().isEqualTo(live);
+    }
+
+    private RunningView startWithSeatsOf(String parent, int number) throws Exception {
+        return start(View.named("seats", Query.ofTypes(type))
                 .version(number)
                 .switchOverManually()
                 .onFailure(QUICK_STOP)
@@ -310,15 +324,21 @@ abstract class ViewTransactionBehaviour extends ViewFixture {
                                     ? "DELETE FROM " + parent
                                     : "INSERT INTO {seats} VALUES ('ada')");
                 }));
+    }
+
+    private static boolean hasStoppedOrReached(RunningView view, Position position) {
+        return view.status().state() == State.STOPPED
+                || !position.isAfter(view.status().position());
+    }
+
+    private boolean carriesOnAfterADeleteFrom(String parent) throws Exception {
         Position sold = append("A:sold");
-        RunningView first = version.apply(1);
-        for (RunningView each : List.of(first, version.apply(2)))
+        RunningView first = startWithSeatsOf(parent, 1);
+        for (RunningView each : List.of(first, startWithSeatsOf(parent, 2)))
             assertThat(each.await(sold, TestCluster.PATIENCE)).isTrue();
 
         Position left = append("A:left");
-        eventually()
-                .until(() -> first.status().state() == State.STOPPED
-                        || !left.isAfter(first.status().position()));
+        eventually().until(() -> hasStoppedOrReached(first, left));
         return first.status().state() != State.STOPPED;
     }
 
