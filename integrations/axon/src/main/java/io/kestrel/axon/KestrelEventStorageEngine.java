@@ -3,7 +3,9 @@ package io.kestrel.axon;
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -113,7 +115,19 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     @Override
     public CompletableFuture<TrackingToken> tokenAt(Instant at, @Nullable ProcessingContext context) {
         Instant moment = at.truncatedTo(ChronoUnit.MILLIS);
-        return tokenOf(head().thenCompose(head -> lastBefore(moment, 0, head.value())));
+        return tokenOf(head().thenCompose(head -> lastBefore(moment, 0, head.value()))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(withRemedy(failure))));
+    }
+
+    /** The node's refusal speaks of a query, which the caller of {@link #tokenAt} never wrote. */
+    private static Throwable withRemedy(Throwable failure) {
+        if (!(failure.getCause() instanceof InvalidRequestException refusal)
+                || refusal.answer().kind() != Invalid.Kind.FORBIDDEN) return failure;
+        return new InvalidRequestException(new Invalid(
+                Invalid.Kind.FORBIDDEN,
+                refusal.answer().field(),
+                refusal.answer().message()
+                        + " (tokenAt searches the types that are the engine's third argument, or else all)"));
     }
 
     @Override

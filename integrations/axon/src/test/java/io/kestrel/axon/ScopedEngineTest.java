@@ -1,6 +1,8 @@
 package io.kestrel.axon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.ClusterOptions;
@@ -11,6 +13,7 @@ import io.kestrel.gateway.access.Scope;
 import io.kestrel.gateway.access.TypeSet;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
@@ -31,10 +34,7 @@ class ScopedEngineTest {
         try (LocalCluster nodes = LocalCluster.start(
                         ClusterOptions.in(dir).nodes(1).light().secure(true));
                 KestrelClient client = readerOfSales(nodes)) {
-            Awaitility.await()
-                    .atMost(ThreeNodes.PATIENCE)
-                    .ignoreExceptions()
-                    .until(() -> client.status().ready());
+            awaitReady(client);
             for (int i = 0; i < 20; i++) client.append(Append.of(Event.of("SeatSold"), Event.of("CardCharged")));
             List<StoredEvent> log =
                     client.read(Read.of(Selection.events(sales))).first().events();
@@ -52,6 +52,35 @@ class ScopedEngineTest {
                 }
             }
         }
+    }
+
+    @Test
+    void alsoIfTheEngineIsNotToldWhich(@TempDir Path dir) {
+        try (LocalCluster nodes = LocalCluster.start(
+                        ClusterOptions.in(dir).nodes(1).light().secure(true));
+                KestrelClient client = readerOfSales(nodes)) {
+            awaitReady(client);
+            client.append(Append.of(Event.of("SeatSold")));
+            var engine = new KestrelEventStorageEngine(client, ThreeNodes.converter());
+
+            var token = engine.tokenAt(Instant.EPOCH, null);
+
+            if (catchThrowable(token::join) instanceof Throwable refusal) {
+                assertThat(refusal)
+                        .hasCauseInstanceOf(InvalidRequestException.class)
+                        .hasMessageContaining("the engine's third argument");
+                abort(
+                        "expected failure: tokenAt is forbidden under --read-types, unless the engine is given the types");
+            }
+            assertThat(token.join().position()).hasValue(0);
+        }
+    }
+
+    private static void awaitReady(KestrelClient client) {
+        Awaitility.await()
+                .atMost(ThreeNodes.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> client.status().ready());
     }
 
     private static KestrelClient readerOfSales(LocalCluster nodes) {
