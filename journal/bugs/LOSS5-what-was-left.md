@@ -36,7 +36,7 @@ A new version in the root's name would not have covered a backup that was begun 
   history. After a vouch, the copy has the very bytes of a sound backup of a cluster that had an election. No check can refuse one and pass the other.
 
 An independent check found the first of these after a promotion too. `promote` cannot mark the archive, since its siblings need it unmarked. It leaves the
-file `promoted-archive`, and each founder makes the mark once it has a leader. `RestoreDefaultsTest` has the case. A restore from a backup knows of no archive.
+file `promoted-archive`, and each founder makes the mark once it has a leader. `RestoreDefaultsTest` has the case, and was seen to fail without that file. A restore from a backup knows of no archive.
 
 ## A replica that has long heard nothing
 

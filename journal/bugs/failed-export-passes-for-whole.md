@@ -30,6 +30,8 @@ Without `--expect`, so does one that lacks its last events. `BrokenOffExportTest
 of such an export is byte for byte the whole export of a shorter history, so no check can tell. Demanding `--expect` of every source without marks would
 stop each exporter for another store and each catch-up run, and still miss the line of rules, which takes no position. The guide's last run has it.
 
-A `salvage` that fails prints `exportFailed` too. One that leaves something out ends on `"moreEvents":true`, so it is imported only with `--expect`. `SalvageTest` has both.
+A `salvage` that fails prints `exportFailed` too. One that leaves something out ends on `"moreEvents":true`, so it is imported only with `--expect`. `SalvageTest.fromAFolderThatWasGivenUp` has both,
+and was seen to fail without each.
 
 An independent check gave an empty file beside a whole one, and it passed. Each file of an export must now have a line.
+`BrokenOffExportTest.evenBeforeItsFirstLine` was seen to fail without that.

@@ -37,7 +37,8 @@ def archived(node):
 
 
 def promote(node, *more):
-    return kestrel("promote", "--data", node.data, "--old-voters-stopped", *more)
+    rules = [] if any(str(word).endswith("-rules") for word in more) else ["--keep-rules"]
+    return kestrel("promote", "--data", node.data, "--old-voters-stopped", *rules, *more)
 
 
 def said(process):

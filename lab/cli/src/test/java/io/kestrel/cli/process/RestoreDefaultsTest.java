@@ -49,17 +49,19 @@ class RestoreDefaultsTest extends PromotionFixture {
     }
 
     @Test
-    void aFirstRuleThatIsNewerThanTheBackup() {
+    void alsoIfItsFirstRuleIsNewerThanTheBackup() throws IOException {
         start(1);
         committed(client().append(sale("A1", "ada")));
         kestrel("backup", backup()).succeeded();
         client().admin().setRule(ONE_A_SEAT);
+        String rules = savedRules();
         cluster.killAll();
 
-        restoring("--parent-dead").succeeded();
+        assertThat(restoring("--parent-dead").endedWith(ExitCode.INVALID).err()).contains("--rules", "--no-rules");
+        restoring("--parent-dead", "--rules", rules).succeeded();
 
         start(ClusterOptions.in(dir.resolve("restored")).light());
-        assumeFalse(sellsTheSeatAgain(), "expected failure: a restore from before the first rule serves without it");
+        assertThat(sellsTheSeatAgain()).isFalse();
     }
 
     @ParameterizedTest
@@ -75,9 +77,12 @@ class RestoreDefaultsTest extends PromotionFixture {
         LocalCluster next = newRegion(1);
         Path data = move(cluster.node("r2"), next.node("n1"));
 
-        CommandRun refused = onlyTheArchiveHasARule ? withArchive(data, "--through", "1") : promote(data, STOPPED);
+        String archive = archiveFolder().toString();
+        CommandRun refused = onlyTheArchiveHasARule
+                ? promoteWithOnly(data, STOPPED, "--archive", archive, "--through", "1")
+                : promoteWithOnly(data, STOPPED);
         assertThat(refused.endedWith(ExitCode.INVALID).err()).contains("--rules", "--keep-rules");
-        withArchive(data).endedWith(ExitCode.INVALID);
+        promoteWithOnly(data, STOPPED, "--archive", archive).endedWith(ExitCode.INVALID);
         assertThat(data.resolve("restored")).doesNotExist();
         withArchive(data, "--keep-rules").succeeded();
 
@@ -86,18 +91,22 @@ class RestoreDefaultsTest extends PromotionFixture {
     }
 
     @Test
-    void aFirstRuleThatReachedNoPromotedReplica() throws IOException {
+    void alsoIfItsFirstRuleReachedNoReplica() throws IOException {
         start(options(1).replicas(1));
         committed(client().append(sale("A1", "ada")));
         stopCurrent(cluster.node("r2"));
         client().admin().setRule(ONE_A_SEAT);
+        String rules = savedRules();
         cluster.killAll();
         LocalCluster next = newRegion(1);
+        Path data = move(cluster.node("r2"), next.node("n1"));
 
-        promote(move(cluster.node("r2"), next.node("n1")), STOPPED).succeeded();
+        assertThat(promoteWithOnly(data, STOPPED).endedWith(ExitCode.INVALID).err())
+                .contains("--rules", "--no-rules");
+        promote(data, STOPPED, "--rules", rules).succeeded();
 
         found(next);
-        assumeFalse(sellsTheSeatAgain(), "expected failure: a promotion from before the first rule serves without it");
+        assertThat(sellsTheSeatAgain()).isFalse();
     }
 
     @Test
@@ -112,7 +121,7 @@ class RestoreDefaultsTest extends PromotionFixture {
 
         restore(archiveFolder().toString(), "rehearsal", "--nodes", "1", "--through", "1");
         withArchive(dir.resolve("before")).succeeded();
-        restore(archiveFolder().toString(), "real", "--nodes", "1", "--through", "1", "--parent-dead");
+        restore(archiveFolder().toString(), "real", "--nodes", "1", "--through", "1", "--parent-dead", "--keep-rules");
 
         assertThat(withArchive(replica).endedWith(ExitCode.FAILED).err()).contains("had given up");
         withArchive(replica, "--revive").succeeded();
@@ -226,6 +235,11 @@ class RestoreDefaultsTest extends PromotionFixture {
     private void byThePreviousRelease(String place, String folder) throws IOException {
         PreviousRelease.findOrBuild()
                 .kestrel("restore", place, "--data", dir.resolve(folder).toString());
+    }
+
+    private String savedRules() throws IOException {
+        String listed = kestrel("rule", "list", "--json").succeeded().out();
+        return Files.writeString(dir.resolve("rules.jsonl"), listed).toString();
     }
 
     private boolean sellsTheSeatAgain() {
