@@ -19,7 +19,8 @@ node could read the events. A delay was only in the leader's memory.
 - A shutdown waits for the question that a receive has put to the leader. The leader deals nothing to a call whose deadline has passed.
 - After 50 ms of a turn, consumers whose last search was slow wait for the next turn.
 - A page of open messages keeps each delay, with the writer's clock, from entry format 5. The log's own time would not do, since it
-  stands still on an idle log. A clock that is behind can only make the delay begin again; one that is ahead shortens it.
+  stands still on an idle log. A clock that is behind can only make the delay begin again; one that is ahead shortens it. An independent check saw one fast voter drop a delay so, and it is now the voters' clock
+  (`LeaderClockTest.aNacksDelayOutlasts…`, which fails with the leader's own). A leader that has only just booted may not have compared its own yet.
 - Python receives on a thread or task of its own, so neither Ctrl-C nor a cancellation cuts an answer off. It gives that back.
 - Java gives a receive all of its time. Its worker gives back each message that has waited 250 ms for a thread, and fetches none ahead if
   there is only one attempt. The fixed timers of Python and TypeScript were mended together with those of reads.

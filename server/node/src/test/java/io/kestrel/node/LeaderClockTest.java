@@ -1,14 +1,24 @@
 package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
+import static io.kestrel.node.ScriptedNode.caller;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.Nack;
+import io.kestrel.model.Query;
+import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.Consumers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +80,49 @@ class LeaderClockTest {
                 return nodes.node("n1").state().applied().head().timestampMillis() > later;
             });
         }
+    }
+
+    @Test
+    void aNacksDelayOutlastsAMoveToALeaderWhoseClockIsAhead() throws IOException {
+        try (var nodes = new WholeNodes(directory)) {
+            nodes.found();
+            Consumers consumers = nodes.node("n2").store().consumers();
+            nodes.sellThrough("n2", "seat:A1");
+            awaitAnswer(() -> consumers.put(ConsumerDefinition.of("mail", Query.ALL), "key", caller()));
+            awaitAnswer(() -> receive(consumers).stream()
+                    .anyMatch(message -> consumers
+                            .settle(
+                                    "mail",
+                                    List.of(message.receipt().token()),
+                                    Nack.failed("down", Duration.ofHours(1)),
+                                    caller())
+                            .isEmpty()));
+            nodes.stop("n1");
+            Files.delete(nodes.disk("n1").resolve("clock"));
+            nodes.clockErrors.put("n1", Duration.ofDays(400));
+            nodes.start("n1");
+            lead(nodes, "n1");
+            nodes.sellThrough("n1", "seat:A2");
+
+            List<ConsumerMessage> received = new ArrayList<>();
+            awaitAnswer(() -> received.addAll(receive(consumers)));
+
+            assertThat(received).map(message -> message.position().value()).containsExactly(2L);
+        }
+    }
+
+    private static List<ConsumerMessage> receive(Consumers consumers) {
+        return consumers.receive("mail", 9, Duration.ofSeconds(1), caller()).messages();
+    }
+
+    private static void awaitAnswer(BooleanSupplier call) {
+        await(() -> {
+            try {
+                return call.getAsBoolean();
+            } catch (UnavailableException _) {
+                return false;
+            }
+        });
     }
 
     private static void lead(WholeNodes nodes, String id) {

@@ -176,7 +176,7 @@ public final class ClusterClock implements AutoCloseable {
         }
     }
 
-    long millis() {
+    public long millis() {
         return corrected(own.read().millis());
     }
 

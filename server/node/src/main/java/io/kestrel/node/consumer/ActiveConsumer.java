@@ -35,6 +35,7 @@ final class ActiveConsumer {
     private final ConsumerRows rows;
     private final ConsumerDefinition firstDefinition;
     private final Lock lock;
+    private final LongSupplier clockMillis;
     private final ChangeLog changes;
     private final BooleanSupplier writesFormat5;
     private final BooleanSupplier mayRunAlone;
@@ -58,6 +59,7 @@ final class ActiveConsumer {
             StoredConsumer consumer,
             Lock lock,
             AppliedLog applied,
+            LongSupplier clockMillis,
             ChangeLog changes,
             BooleanSupplier writesFormat5,
             BooleanSupplier mayRunAlone) {
@@ -67,6 +69,7 @@ final class ActiveConsumer {
         this.rows = new ConsumerRows(consumer.id());
         this.firstDefinition = consumer.definition();
         this.lock = lock;
+        this.clockMillis = clockMillis;
         this.changes = changes;
         this.finder = new MessageFinder(consumer.definition(), applied);
         this.unparked = changes.new Barrier();
@@ -75,7 +78,8 @@ final class ActiveConsumer {
 
     /** Hands its dispatcher's changes to the next batch. */
     void record(Dispatcher source) {
-        List<OpenMessage> settled = source.takeChanges(rows.writer(changes::add, writesFormat5.getAsBoolean()));
+        List<OpenMessage> settled =
+                source.takeChanges(rows.writer(changes::add, writesFormat5.getAsBoolean(), clockMillis.getAsLong()));
         changes.onCommit(() -> {
             source.committed(settled);
             deal();
@@ -274,7 +278,7 @@ final class ActiveConsumer {
 
         @Override
         public List<StateChanges.Entry> page(long start) {
-            return rows.page(view, start);
+            return rows.page(view, start, clockMillis.getAsLong());
         }
 
         @Override

@@ -126,7 +126,7 @@ record ConsumerRows(long id) {
     }
 
     /** The open messages of the first page that begins here or later, in order. */
-    List<StateChanges.Entry> page(IndexView view, long from) {
+    List<StateChanges.Entry> page(IndexView view, long from, long nowMillis) {
         List<StateChanges.Entry> entries = new ArrayList<>();
         byte[] pages = part('o');
         for (Row row : view.rows(join(pages, bytesOf(from)), endOf(pages), 1)) {
@@ -138,24 +138,23 @@ record ConsumerRows(long id) {
                         start + offset % StateChanges.PAGE_POSITIONS,
                         (int) (state / 2),
                         state % 2 == 1,
-                        offset < StateChanges.PAGE_POSITIONS ? OptionalLong.empty() : readDueNanos(in)));
+                        offset < StateChanges.PAGE_POSITIONS ? OptionalLong.empty() : readDueNanos(in, nowMillis)));
             }
         }
         return entries;
     }
 
     /** Empty if it has passed. A clock that is behind the writer's can only make the delay begin again. */
-    private static OptionalLong readDueNanos(Varints.Reader in) {
-        long passedMillis = Math.max(0, System.currentTimeMillis() - in.next());
+    private static OptionalLong readDueNanos(Varints.Reader in, long nowMillis) {
+        long passedMillis = Math.max(0, nowMillis - in.next());
         long leftMillis = in.next() - passedMillis;
         return leftMillis <= 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMillis));
     }
 
-    private static void writeDueNanos(long dueNanos, Varints.Writer out) {
-        out.add(System.currentTimeMillis())
-                .add(Math.max(0, TimeUnit.NANOSECONDS.toMillis(dueNanos - System.nanoTime()) + 1));
+    private static void writeDueNanos(long dueNanos, long nowMillis, Varints.Writer out) {
+        out.add(nowMillis).add(Math.max(0, TimeUnit.NANOSECONDS.toMillis(dueNanos - System.nanoTime()) + 1));
     }
 
     /** Those after a key, up to so much heap, but at least one. */
@@ -203,7 +202,7 @@ record ConsumerRows(long id) {
     }
 
     /** @param keepsDelays whether the cluster writes entry format 5 */
-    StateChanges writer(Consumer<ControlRecord> out, boolean keepsDelays) {
+    StateChanges writer(Consumer<ControlRecord> out, boolean keepsDelays, long nowMillis) {
         return new StateChanges() {
             @Override
             public void progress(ConsumerProgress now) {
@@ -233,7 +232,7 @@ record ConsumerRows(long id) {
                     boolean hasDelay = keepsDelays && entry.dueNanos().isPresent();
                     value.add(entry.position() - start + (hasDelay ? StateChanges.PAGE_POSITIONS : 0));
                     value.add(2L * entry.failures() + (entry.held() ? 1 : 0));
-                    if (hasDelay) writeDueNanos(entry.dueNanos().getAsLong(), value);
+                    if (hasDelay) writeDueNanos(entry.dueNanos().getAsLong(), nowMillis, value);
                 }
                 write(join(part('o'), bytesOf(start)), open.isEmpty() ? null : value.take());
             }

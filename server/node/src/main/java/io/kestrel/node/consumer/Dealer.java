@@ -37,6 +37,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,12 @@ public final class Dealer {
     /** A call that does not wait still gets what a search of this length finds. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** What the dealer needs of its node. */
-    public record Host(Consensus consensus, LocalState state, Workers workers) {}
+    /**
+     * What the dealer needs of its node.
+     *
+     * @param clockMillis the voters' time, in which one wrong clock is outvoted
+     */
+    public record Host(Consensus consensus, LocalState state, Workers workers, LongSupplier clockMillis) {}
 
     private final Lock lock = new ReentrantLock();
     private final Host host;
@@ -103,7 +108,7 @@ public final class Dealer {
                 // Second, so that whoever finds the progress finds the query too.
                 if (before == null)
                     new ConsumerRows(after.id())
-                            .writer(changes::add, false)
+                            .writer(changes::add, false, host.clockMillis().getAsLong())
                             .progress(ConsumerProgress.startingAfter(
                                     definition.after().value()));
                 return 1;
@@ -383,6 +388,7 @@ public final class Dealer {
                         consumer,
                         lock,
                         host.state().applied(),
+                        host.clockMillis(),
                         changes,
                         () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS,
                         this::hasNoLoneAttemptOut));
