@@ -1,9 +1,13 @@
 package io.kestrel.axon;
 
 import java.beans.ConstructorProperties;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class KestrelConsistencyMarker extends GlobalIndexConsistencyMarker {
     /** @param term of an entry that was committed at or after the position, or 0. It proves that a vouch has kept that position. */
     public record Seen(UUID history, long position, long term) {}
+
+    /** At one position, one that has a term can prove more. */
+    private static final BinaryOperator<Seen> FURTHER =
+            BinaryOperator.maxBy(Comparator.comparingLong(Seen::position).thenComparing(each -> each.term() != 0));
 
     private final List<Seen> seen;
 
@@ -26,7 +34,7 @@ public final class KestrelConsistencyMarker extends GlobalIndexConsistencyMarker
         return position(this);
     }
 
-    /** One for each history that it rests on. Only a bound of two markers has several. */
+    /** The furthest that it rests on in each history. A bound of two markers can have several, and beyond its own position. */
     public List<Seen> getSeen() {
         return seen;
     }
@@ -48,10 +56,10 @@ public final class KestrelConsistencyMarker extends GlobalIndexConsistencyMarker
     }
 
     private KestrelConsistencyMarker alsoRestingOn(KestrelConsistencyMarker other) {
-        Stream<Seen> elsewhere = other.seen.stream()
-                .filter(theirs -> seen.stream().noneMatch(own -> own.history().equals(theirs.history())));
-        return new KestrelConsistencyMarker(
-                getGlobalIndex(), Stream.concat(seen.stream(), elsewhere).toList());
+        Map<UUID, Seen> furthest = new LinkedHashMap<>();
+        Stream.concat(seen.stream(), other.seen.stream())
+                .forEach(each -> furthest.merge(each.history(), each, FURTHER));
+        return new KestrelConsistencyMarker(getGlobalIndex(), List.copyOf(furthest.values()));
     }
 
     @Override

@@ -25,18 +25,20 @@ record MarkerCheck(KestrelClient client, Ancestry ancestry) {
      * @return a client that appends in no history but those for which the check holds
      */
     CompletableFuture<AsyncClient> clientFor(ConsistencyMarker marker, Clause clause) {
-        if (clause.after().equals(Position.START) || isKnownToTheClient(marker, clause))
-            return CompletableFuture.completedFuture(client.async());
+        if (isKnownToTheClient(marker, clause)) return CompletableFuture.completedFuture(client.async());
         return CompletableFuture.supplyAsync(() -> check(marker, clause), KestrelEventStorageEngine.HANDLERS);
     }
 
     /** A client moves to no history in which what it has seen differs. */
     private boolean isKnownToTheClient(ConsistencyMarker marker, Clause clause) {
         UUID history = client.history().orElse(null);
-        if (clause.after().isAfter(client.lastSeen())) return false;
-        return marker instanceof KestrelConsistencyMarker named
-                ? named.getSeen().stream().allMatch(seen -> seen.history().equals(history))
-                : LostPositions.of(history, client.ancestors()).isEmpty();
+        Position lastSeen = client.lastSeen();
+        if (clause.after().isAfter(lastSeen)) return false;
+        if (marker instanceof KestrelConsistencyMarker named)
+            return named.getSeen().stream()
+                    .allMatch(seen -> seen.history().equals(history) && seen.position() <= lastSeen.value());
+        return clause.after().equals(Position.START)
+                || LostPositions.of(history, client.ancestors()).isEmpty();
     }
 
     private AsyncClient check(ConsistencyMarker marker, Clause clause) {

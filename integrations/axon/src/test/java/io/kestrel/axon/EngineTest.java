@@ -396,6 +396,26 @@ class EngineTest {
     }
 
     @Test
+    void aLowerBoundRestsOnTheFurtherMarkerToo() throws IOException {
+        AppendCondition unchanged = AppendCondition.withCriteria(ofSeat);
+        List<TaggedEventMessage<EventMessage>> payment = List.of(event("Paid", seat));
+        ConsistencyMarker earlier = append(AppendCondition.none(), List.of(event("Kept", new Tag("other", "1"))));
+        ConsistencyMarker kept = append(AppendCondition.none(), List.of(event("Kept", new Tag("other", "2"))));
+        UUID history = ((KestrelConsistencyMarker) kept).getSeen().getFirst().history();
+        var ofAnEmptyLog = new KestrelConsistencyMarker(0, List.of(new KestrelConsistencyMarker.Seen(history, 0, 0)));
+        try (ThreeNodes restored = nodes.restored(true)) {
+            ConsistencyMarker lost = append(AppendCondition.none(), List.of(event("Held", seat)));
+            EventStorageEngine there = restored.engine();
+
+            for (ConsistencyMarker bound :
+                    List.of(lost.lowerBound(kept), kept.lowerBound(lost), lost.lowerBound(ofAnEmptyLog)))
+                assertThatThrownBy(() -> append(there, unchanged.withMarker(bound), payment))
+                        .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+            append(there, unchanged.withMarker(kept.lowerBound(earlier)), payment);
+        }
+    }
+
+    @Test
     void aResetWorksIfTheRestoredBackupIsOlderThanTheTokensHistory() throws IOException {
         append(AppendCondition.none(), List.of(event("Kept", seat)));
         TrackingToken seen;
