@@ -42,6 +42,7 @@
 combines the largest rules and follow-ups on the smallest voters, in seeded orders. `RuledTagsTest` holds the answers
 against a plain scan. `ManyBalancesTest` sells the most tags under three rules, which was an expected failure.
 `LimitsAndRulesTest.rulesAreRefusedBeyond…` covers the new limit.
+The first of these fails, with an `OutOfMemoryError`, if every tag keeps its objects.
 
 ## Cost, and what stays open
 

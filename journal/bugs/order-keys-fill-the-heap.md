@@ -57,3 +57,8 @@ Every node holds an entry whole, as one array. By those figures a node of 60 MiB
 and needs a larger heap. Nor has it room if two readers want one of 30 MB at once. To mend that, the log, the feed, the hash,
 the index and its audits would all have to take an entry in pieces, which was not built.
 `ConsumerMemoryTest.aSmallReplicaFollowsABatchThatIsLargerThanItsHeap` is expected to fail.
+
+**An attempt** let a small node's heap grow to 192 MiB, with every budget still worked out from 60
+([the patch](../paths/growing-heap/growing-heap.patch)). That test then passed. But the collector grows the old generation before it collects it. Following 90 MB of
+ordinary appends, a replica peaked at 240 MiB in place of 172, in one run of each. So every small node would outgrow its 200 MiB, for a batch that no release writes
+any more, and no test of a small node would show a leak. It was left out. Keeping the entry outside the heap was only surveyed: 54 files handle its array.

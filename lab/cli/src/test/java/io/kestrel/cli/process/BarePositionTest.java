@@ -84,6 +84,19 @@ class BarePositionTest extends RealProcessTest {
         kestrel("append", "SeatSold", "--unless", "tag=seat:A1", "--after", "2").endedWith(ExitCode.INVALID);
 
         kestrel("append", "SeatSold", "--unless", "tag=seat:A2", "--after", "2").succeeded();
+        for (String after : new String[] {"0", "4"})
+            kestrel(
+                            "append",
+                            "SeatSold",
+                            "--tag",
+                            "seat:B1",
+                            "--unless",
+                            "tag=seat:B1",
+                            "--after",
+                            after,
+                            "--key",
+                            "b1")
+                    .succeeded();
         assertThat(node.http()
                         .post("/v1/append?timeoutMillis=60000", SALE_AFTER_TWO.replace("A1", "A3"))
                         .code())
