@@ -202,6 +202,15 @@ class HttpReadTest extends GatewayTest {
                 .startsWith("retry");
     }
 
+    @Test
+    void norByOneThatHasNoLeaderAndMayHaveMissedAVouch() {
+        store.hasLeader = false;
+
+        assertThat(subscribe(request("/v1/subscribe").header("Last-Event-ID", UUID.randomUUID() + ":0"))
+                        .next())
+                .startsWith("retry");
+    }
+
     private int statusOf(HttpRequest.Builder request) {
         return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofLines())
                 .join()

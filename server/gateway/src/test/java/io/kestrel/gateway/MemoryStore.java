@@ -108,6 +108,7 @@ public final class MemoryStore implements EventStore, Administration {
     volatile boolean ready = true;
     final AtomicInteger stalledThreads = new AtomicInteger();
     volatile Member leader = SELF;
+    volatile boolean hasLeader = true;
     volatile @Nullable AppendResult forcedAnswer;
     volatile @Nullable Matches forcedPage;
     volatile int failAfterPages = Integer.MAX_VALUE;
@@ -327,8 +328,8 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
-    public Member leader() {
-        return leader;
+    public @Nullable Member leader() {
+        return hasLeader ? leader : null;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.kestrel.gateway.call;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.TokenState;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
@@ -250,6 +251,12 @@ public final class AdmissionControl {
         if (!store.ping().ready())
             throw new UnavailableException(
                     "this node is not ready, and its history is " + history + ", not " + pinned, RETRY_AFTER);
+        // So may one that a vouch has left behind, which stays ready. A leader counts only if it is of that same
+        // history.
+        if (Ancestor.named(pinned, store.ancestors()).isEmpty()
+                && (store.leader() == null || !history.equals(store.history())))
+            throw new UnavailableException(
+                    "this node has no leader, and its history is " + history + ", not " + pinned, RETRY_AFTER);
         throw new InvalidRequestException(new AppendResult.Invalid(
                 AppendResult.Invalid.Kind.OTHER_HISTORY,
                 "history",
