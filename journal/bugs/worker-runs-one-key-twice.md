@@ -63,3 +63,6 @@ cases if the echo is ignored. It costs a field in both protocols, and a second m
 `aJavaHandlerThatHangsIsPassedOver` fails if keys never expire.
 
 `WorkersTest` fails in all three clients when no key counts as busy.
+
+**Under a leader of `d09e3105`, `confirm` calls no receipt stale,** as an independent check of upgrades found. That leader can judge a receipt only by settling it, and a
+refusal would stop every worker that confirms until it is replaced. Our clients do not confirm what it deals. `ConfirmDuringUpgradeTest` is expected to fail.
