@@ -44,6 +44,12 @@ against a plain scan. `ManyBalancesTest` sells the most tags under three rules, 
 `LimitsAndRulesTest.rulesAreRefusedBeyond…` covers the new limit.
 The first of these fails, with an `OutOfMemoryError`, if every tag keeps its objects.
 
+## A third copy
+
+`scope-large-follow-up-kills-a-smaller-successor` showed its bug again on `eea36ca2`, twice of twice. A leader of 128 MiB took on a follow-up of 22 MB, as it reckons
+with two copies. `FollowUpMessage.asAppend` made a third, to trim a few bytes, and the heap had no such stretch free. It now hands on its array as it is.
+`FollowUpMessageTest` counts the bytes, and fails with the trimming put back.
+
 ## Cost, and what stays open
 
 - An append of over 256 tags resumes after a timeout by tags, not by stretches of the log. Under rules, its front hands

@@ -3,6 +3,7 @@ package io.kestrel.log.batch;
 import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Query;
+import java.nio.ByteBuffer;
 
 /**
  * A follow-up as the protobuf message {@code kestrel.v1.FollowUp}, which is how the log keeps it. Its fields are in the order
@@ -55,7 +56,7 @@ public final class FollowUpMessage {
      *
      * @param position the last of the append that carries it
      */
-    public static byte[] asAppend(byte[] bytes, int at, int length, long position, String key) {
+    public static ByteBuffer asAppend(byte[] bytes, int at, int length, long position, String key) {
         var in = new FieldReader(bytes, at, at + length);
         while (in.skipIf(EventMessage.EVENT)) in.take(in.varint());
 
@@ -68,7 +69,8 @@ public final class FollowUpMessage {
         out.text(KEY, key);
         out.varint(NEVER_SENT);
         out.varint(1);
-        return out.toArray();
+        // Not trimmed: a leader has room for two copies, and the batch is one.
+        return ByteBuffer.wrap(out.array(), 0, out.size());
     }
 
     private static void writeCondition(FieldWriter out, byte[] bytes, int queryAt, int queryBytes, long after) {

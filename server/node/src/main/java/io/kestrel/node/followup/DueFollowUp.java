@@ -7,6 +7,7 @@ import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.model.FollowUp;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,8 @@ final class DueFollowUp {
         this.turn = turn;
         this.bytes = length;
         String key = FollowUp.keyOf(turn.dueMillis(), turn.position());
-        byte[] message = FollowUpMessage.asAppend(source, at, length, turn.position(), key);
-        this.append = FlatGroup.read(message, 0, message.length, true);
+        ByteBuffer message = FollowUpMessage.asAppend(source, at, length, turn.position(), key);
+        this.append = FlatGroup.read(message.array(), 0, message.limit(), true);
     }
 
     static List<DueFollowUp> allIn(DueRange range, Batch batch) {
