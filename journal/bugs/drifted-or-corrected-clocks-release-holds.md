@@ -21,3 +21,7 @@ and `RestartDuringClockStepTest.aVoterThatMissedItSetsNobodyBack`. All were seen
 **Restarts.** An independent check of this fix found that a process which started after the step back missed the leap. It
 now takes the earlier time from the file `clock`, also if the correction came while it was down. The test's two cases
 with restarts were seen to fail without that.
+
+**A correction just after a restart.** That test's case "before the hold" then failed once, on busy cores: a hold of 5 s was released after 0.2. A process first looked for a
+leap once it had heard a majority, and could stamp a hold before that. A correction between its start and that look was seen by nobody. A process whose note has a step back now looks from
+its start. `alsoBeforeARestartedVoterHasHeardTheOthers` keeps one waiting for the others, and failed before.

@@ -48,7 +48,7 @@ The first of these fails, with an `OutOfMemoryError`, if every tag keeps its obj
 
 `scope-large-follow-up-kills-a-smaller-successor` showed its bug again on `eea36ca2`, twice of twice. A leader of 128 MiB took on a follow-up of 22 MB, as it reckons
 with two copies. `FollowUpMessage.asAppend` made a third, to trim a few bytes, and the heap had no such stretch free. It now hands on its array as it is.
-`FollowUpMessageTest` counts the bytes, and fails with the trimming put back.
+`FollowUpMessageTest` counts the bytes, and fails with the trimming put back. The script then passed five times of five.
 
 ## Cost, and what stays open
 

@@ -23,6 +23,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.state.AppliedBatches;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -220,12 +221,7 @@ class FollowUpsTest {
     @ValueSource(strings = {"never", "before the hold", "around the correction"})
     void undoingAStepBackReleasesNoHoldEarly(String restarts) {
         Duration time = Duration.ofSeconds(5);
-        append(Append.of(Event.of("Viewed", "page")));
-        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, AN_HOUR.negated()));
-        letPass(time.plusSeconds(1));
-        for (String id : WholeNodes.VOTERS)
-            await(() -> ClockNote.in(nodes.disk(id)).agreed()
-                    && ClockNote.in(nodes.disk(id)).heldBackMillis() < -60_000);
+        stepBackFor(time.plusSeconds(1));
         if (restarts.equals("before the hold")) {
             WholeNodes.VOTERS.forEach(nodes::stop);
             WholeNodes.VOTERS.forEach(nodes::start);
@@ -240,6 +236,38 @@ class FollowUpsTest {
 
         awaitTotals(0, 1, 0, 0);
         assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
+    }
+
+    /** Only n1 can know of it, since n2 has lost its note. */
+    @Test
+    void alsoBeforeARestartedVoterHasHeardTheOthers() throws IOException {
+        Duration time = Duration.ofSeconds(8);
+        stepBackFor(time.plusSeconds(1));
+        long heldNanos = System.nanoTime();
+        append(hold("seat:A1", time));
+        WholeNodes.VOTERS.forEach(nodes::stop);
+        Files.delete(nodes.disk("n2").resolve("clock"));
+        Files.delete(nodes.disk("n3").resolve("clock"));
+
+        nodes.start("n1");
+        nodes.clockErrors.clear();
+        await(() -> ClockNote.in(nodes.disk("n1")).heldBackMillis() > -60_000);
+        letTheClocksBeCompared();
+        nodes.start("n2");
+        letTheClocksBeCompared();
+        nodes.start("n3");
+
+        awaitTotals(0, 1, 0, 0);
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
+    }
+
+    private void stepBackFor(Duration time) {
+        append(Append.of(Event.of("Viewed", "page")));
+        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, AN_HOUR.negated()));
+        letPass(time);
+        for (String id : WholeNodes.VOTERS)
+            await(() -> ClockNote.in(nodes.disk(id)).agreed()
+                    && ClockNote.in(nodes.disk(id)).heldBackMillis() < -60_000);
     }
 
     /** Nothing shows that a round has changed nothing. */

@@ -87,6 +87,7 @@ final class ClockFile {
     private @Nullable Note saved;
     private volatile boolean agreed;
     private volatile boolean farOff;
+    private volatile boolean followsAStepBack;
     private volatile long measuredUntil = NEVER;
     private final AtomicReference<Outages> outages = new AtomicReference<>(Outages.NONE);
 
@@ -113,10 +114,8 @@ final class ClockFile {
             agreed = note.agreed;
             measuredUntil = note.measuredUntil;
             if (note.holdsStepsBack) clock.resumeAt(note.millisAt(now) - Math.min(0, note.reading.heldBackMillis()));
-            // The voters' clocks had stepped back, and that may have been undone since.
-            if (agreed
-                    && note.reading.heldBackMillis() < -SteadyClock.LARGE_STEP_MILLIS
-                    && clock.read().millis() > note.millisAt(now) + TOLERANCE_MILLIS)
+            followsAStepBack = agreed && note.reading.heldBackMillis() < -SteadyClock.LARGE_STEP_MILLIS;
+            if (followsAStepBack && clock.read().millis() > note.millisAt(now) + TOLERANCE_MILLIS)
                 changeOutages(Outages.of(note.millisAt(now), clock.read().millis())::and);
             return;
         }
@@ -163,6 +162,11 @@ final class ClockFile {
 
     boolean isFarOff() {
         return farOff;
+    }
+
+    /** Whether the voters' clocks had stepped back when the last process ended. That may be undone at any moment. */
+    boolean followsAStepBack() {
+        return followsAStepBack;
     }
 
     boolean hasAgreed() {

@@ -108,6 +108,7 @@ public final class ClusterClock implements AutoCloseable {
         file.restore();
         if (own.setBackMillis() > 0 && file.hasAgreed())
             leaps.recall(own.read().millis() + own.setBackMillis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        if (file.followsAStepBack()) noteLeap();
         isUnmeasured = file.measuredUntil() != ClockFile.NOW;
         hasSeenEveryStep = !isUnmeasured && file.hasAgreed();
         file.save();
@@ -306,6 +307,8 @@ public final class ClusterClock implements AutoCloseable {
             roundsSinceConfirmed++;
             reviewOutages(others.size());
             reviewStanding(others.size());
+        } else if (file.followsAStepBack()) {
+            noteLeap();
         }
         if (lastChance || others.isEmpty()) compared = true;
         if (compared) reviewStep();
