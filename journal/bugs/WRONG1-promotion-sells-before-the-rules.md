@@ -24,17 +24,19 @@ showed that one bad bit then blocked the founding for good: that index waited fo
 
 ## The default
 
-Demanding the option was taken after all. `restore --parent-dead` and `promote --old-voters-stopped` refuse unless `--rules`, `--keep-rules` or
-`--no-rules` is given.
+Demanding the option was taken after all, for clusters that have had rules. `restore --parent-dead` and `promote --old-voters-stopped` go through
+`RulesChoice`, which refuses at the first rule that they meet, unless `--rules` or `--keep-rules` is given. They read on beyond `--through` and `--until`
+for one. `RestoreDefaultsTest` has both. With the guard taken out, the restore's case and both of `soIsOneThatIsPromoted` were seen to fail.
 
-At first they refused only on meeting a rule in the source. But a source from before the cluster's first rule has the same bytes as that of a
-cluster which never had one, and it served without the rule. So the refusal now holds for every source, and the search for a rule is gone.
+**Cost.** Such a procedure needs one more option, as the adapted `runbook-payment-for-a-lost-hold-sells-a-seat-twice` in `lab/known-bugs` does. With neither
+option and no rule, a promotion reads its log once more, and a cut restore reads the whole archive.
 
-**Test.** `RestoreDefaultsTest`. Its two cases of a first rule were expected failures until then. With the first guard taken out, the restore's case and both
-of `soIsOneThatIsPromoted` were seen to fail. The adapted `runbook-restore-sells-before-the-rules-are-back` in `lab/known-bugs` follows the guide.
+**Left,** as two expected failures. A source from before the cluster's first rule has the same bytes as that of a cluster which never had one. Only
+refusing every restore and promotion would help. The adapted `runbook-restore-sells-before-the-rules-are-back` in `lab/known-bugs` shows it on real processes.
 
-**Cost.** Every such procedure needs one more option, also for a cluster with no rules. So do the scripts that showed other bugs of restores and
-promotions, and `lab/known-bugs/keeping-rules` adds it for them.
+[That was built](../paths/rules-always-stated/README.md), passed both tests and the script, and was taken out again. It stops every restore and promotion that follows
+the documents of `d09e3105`, in the middle of a disaster, also for clusters that never use rules and gain nothing. And an operator who then gives `--keep-rules`
+still serves without the lost first rule, so the wrong answer stays.
 
 Not taken:
 

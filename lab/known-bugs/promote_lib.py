@@ -37,8 +37,7 @@ def archived(node):
 
 
 def promote(node, *more):
-    rules = [] if any(str(word).endswith("-rules") for word in more) else ["--keep-rules"]
-    return kestrel("promote", "--data", node.data, "--old-voters-stopped", *rules, *more)
+    return kestrel("promote", "--data", node.data, "--old-voters-stopped", *more)
 
 
 def said(process):

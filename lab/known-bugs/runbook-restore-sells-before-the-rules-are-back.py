@@ -4,7 +4,7 @@ A backup is taken, and then the rules of docs/modelling.md are set, and kept in 
 nothing of rules must be refused, and then gives the options that docs/operations.md prints. Two buyers ask for seats that were sold
 before the backup as soon as the cluster is founded, one over HTTP and one with a client. Both must be declined.
 
-With CONTROL=1 the rules are set before the backup.
+With CONTROL=1 the rules are set before the backup, so that the restore meets one.
 """
 
 import re

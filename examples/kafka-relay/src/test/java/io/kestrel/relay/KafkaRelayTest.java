@@ -165,8 +165,7 @@ class KafkaRelayTest {
                 "0",
                 "--nodes",
                 "1",
-                "--parent-dead",
-                "--keep-rules");
+                "--parent-dead");
         try (LocalCluster cluster = startOneNode("restored");
                 KestrelClient kestrel = clientOf(cluster)) {
             relayOneMoreSale(cluster, kestrel);

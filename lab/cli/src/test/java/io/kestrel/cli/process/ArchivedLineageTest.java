@@ -28,7 +28,7 @@ class ArchivedLineageTest extends ArchiveFixture {
             spoil(list, (int) Files.size(list) - 5);
             assertThat(check(place).endedWith(ExitCode.FAILED).err()).contains("histories/");
             String target = dir.resolve("from-" + place.getFileName()).toString();
-            assertThat(CommandRun.of("restore", place.toString(), "--data", target, "--parent-dead", "--keep-rules")
+            assertThat(CommandRun.of("restore", place.toString(), "--data", target, "--parent-dead")
                             .endedWith(ExitCode.FAILED)
                             .err())
                     .contains("another id");
@@ -68,7 +68,7 @@ class ArchivedLineageTest extends ArchiveFixture {
 
         assertThat(check(backup).endedWith(ExitCode.FAILED).err()).contains("histories/");
         String target = dir.resolve("third").toString();
-        assertThat(CommandRun.of("restore", backup.toString(), "--data", target, "--parent-dead", "--keep-rules")
+        assertThat(CommandRun.of("restore", backup.toString(), "--data", target, "--parent-dead")
                         .endedWith(ExitCode.FAILED)
                         .err())
                 .contains("another id");
@@ -97,7 +97,7 @@ class ArchivedLineageTest extends ArchiveFixture {
         String first = dir.resolve("first").toString();
         kestrel("backup", first).succeeded();
         cluster.killAll();
-        restore(first, "second", "--nodes", "1", "--parent-dead", "--keep-rules");
+        restore(first, "second", "--nodes", "1", "--parent-dead");
         start(archivingTo(
                 archiveFolder().toString(),
                 ClusterOptions.in(dir.resolve("second")).light()));

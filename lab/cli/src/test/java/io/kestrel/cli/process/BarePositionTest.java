@@ -146,8 +146,7 @@ class BarePositionTest extends RealProcessTest {
                         "1",
                         "--base-port",
                         "0",
-                        "--parent-dead",
-                        "--keep-rules")
+                        "--parent-dead")
                 .succeeded();
         start(ClusterOptions.in(restored).light());
         return lost;

@@ -144,15 +144,7 @@ class DamagedPromotionTest extends PromotionFixture {
         voter.wipe();
         String first = Files.move(archiveFolder(), dir.resolve("old-archive")).toString();
         String second = archiveFolder().toString();
-        CommandRun.of(
-                        "restore",
-                        first,
-                        "--data",
-                        voter.dataDir().toString(),
-                        "--through",
-                        "1",
-                        "--parent-dead",
-                        "--keep-rules")
+        CommandRun.of("restore", first, "--data", voter.dataDir().toString(), "--through", "1", "--parent-dead")
                 .succeeded();
         voter.start();
         voter.await(

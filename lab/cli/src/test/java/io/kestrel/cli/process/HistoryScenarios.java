@@ -293,7 +293,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             reaches(running, 1);
         }
 
-        try (LocalCluster restored = restore(backup, address, "restored", "--parent-dead", "--keep-rules")) {
+        try (LocalCluster restored = restore(backup, address, "restored", "--parent-dead")) {
             late = clientOf(parent + "@" + address);
             late.append(sale()).expect("committed").has("last", 2);
             reaches(running, 1, 2);

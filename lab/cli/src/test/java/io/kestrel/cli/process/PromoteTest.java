@@ -269,7 +269,7 @@ class PromoteTest extends PromotionFixture {
 
         Terminal terminal = closedAfterwards(new Terminal(dir));
         for (String sign : List.of("log/promotion-draft", "restored", "restore-id")) {
-            Process run = terminal.start("kestrel promote --data next/n1 --archive archive --keep-rules " + STOPPED)
+            Process run = terminal.start("kestrel promote --data next/n1 --archive archive " + STOPPED)
                     .process();
             while (run.isAlive() && !Files.exists(data.resolve(sign))) LockSupport.parkNanos(200_000);
             Processes.kill(run);

@@ -62,15 +62,7 @@ abstract class PromotionFixture extends ArchiveFixture {
                         .toArray(String[]::new));
     }
 
-    /** With the rules that survived, unless the options say which. */
     static CommandRun promote(Path data, String... options) {
-        if (Stream.of(options).anyMatch(option -> option.endsWith("-rules"))) return promoteWithOnly(data, options);
-        return promoteWithOnly(
-                data,
-                Stream.concat(Stream.of(options), Stream.of("--keep-rules")).toArray(String[]::new));
-    }
-
-    static CommandRun promoteWithOnly(Path data, String... options) {
         return CommandRun.of(Stream.concat(Stream.of("promote", "--data", data.toString()), Stream.of(options))
                 .toArray(String[]::new));
     }

@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
         },
         footer = """
         Example:
-          kestrel promote --data /var/lib/kestrel --archive s3://acme/tickets --old-voters-stopped --keep-rules
+          kestrel promote --data /var/lib/kestrel --archive s3://acme/tickets --old-voters-stopped
               on every replica that is to vote; then start them with --voters, and run 'kestrel init' once""")
 @SuppressWarnings("NullAway.Init")
 public final class PromoteCommand implements Runnable {
@@ -108,7 +108,7 @@ public final class PromoteCommand implements Runnable {
         try (Promotion promotion = Promotion.of(data)) {
             if (!rehearsal) requireStopped(promotion.replica().voters());
             if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
-            if (!rehearsal) rulesChoice.requireMade();
+            if (mayLoseRules()) promotion.showEveryBatchTo(RulesChoice::requireNoRuleIn);
             try (ObjectStore store = archive == null ? null : archive.open()) {
                 Archive source = store == null ? null : archiveIn(store);
                 if (!rehearsal && !revive && source != null && source.isReplaced()) throw givenUp();
@@ -131,6 +131,10 @@ public final class PromoteCommand implements Runnable {
                     "The log in %s is damaged: %s. Promote another replica, or use 'kestrel restore'."
                             .formatted(data, damage.getMessage()));
         }
+    }
+
+    private boolean mayLoseRules() {
+        return !rehearsal && !rulesChoice.isMade();
     }
 
     private CommandFailure givenUp() {
@@ -217,5 +221,6 @@ public final class PromoteCommand implements Runnable {
                         .put("newerFromArchive", newer)
                         .put("parent", parent.toString()));
         if (!rehearsal) output.note(LostPositions.noteAbout(parent));
+        if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
     }
 }

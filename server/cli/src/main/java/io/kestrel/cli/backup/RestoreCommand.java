@@ -125,7 +125,6 @@ public final class RestoreCommand implements Runnable {
             throw CommandFailure.invalid("Say where to restore to, with either --data or --dir.");
         if (through != null && through < 0) throw CommandFailure.invalid("--through must be 0 or more.");
         if (through != null && until != null) throw CommandFailure.invalid("Give either --through or --until.");
-        if (parentDead) rulesChoice.requireMade();
         wantedRules = rulesChoice.read();
         job.run(output, place, this::restore);
         if (lacksAncestors) {
@@ -159,6 +158,10 @@ public final class RestoreCommand implements Runnable {
         }
     }
 
+    private boolean mayLoseRules() {
+        return parentDead && !rulesChoice.isMade();
+    }
+
     private void restore(Filling filling) throws IOException {
         if (data != null) {
             Restored restored = fillAll(List.of(data), filling);
@@ -190,7 +193,8 @@ public final class RestoreCommand implements Runnable {
                         through, ArchiveReader.endOf(archive.log()).chain().position()));
         return (folder, point, consumer) -> {
             var index = new IndexRestorer(archive.indexes(), output::note);
-            point.read(archive.log(), consumer.andThen(index::add));
+            point.read(
+                    archive.log(), consumer.andThen(index::add), mayLoseRules() ? RulesChoice::requireNoRuleIn : null);
             job.again("fetching and checking the index of " + folder);
             return index.installIn(folder);
         };
@@ -245,6 +249,7 @@ public final class RestoreCommand implements Runnable {
                     RestorePoint point = first == null ? point() : new RestorePoint.Exactly(first.head());
                     var rules = new ImportedRules(List.of(), null);
                     long indexed = filling.fill(folder, point, batch -> {
+                        if (mayLoseRules()) RulesChoice.requireNoRuleIn(batch);
                         restorer.add(batch);
                         if (wantedRules != null) batch.forEachControlRecord(rules::apply);
                         job.passed(batch);
@@ -279,6 +284,7 @@ public final class RestoreCommand implements Runnable {
         if (!parentDead)
             output.note(
                     "Without --parent-dead this is a rehearsal: the cluster gets another id, and no client or reader of the old one follows it.");
+        else if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
         if (parentDead && parent != null) output.note(LostPositions.noteAbout(parent));
     }
 

@@ -1,7 +1,10 @@
 package io.kestrel.cli.backup;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.cli.common.Output;
 import io.kestrel.cli.importing.RulesFile;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Rule;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,7 +13,7 @@ import picocli.CommandLine.Option;
 
 /**
  * The rules with which a restored or promoted cluster begins. It sells, and fires follow-ups, from the moment of its founding, and no
- * copy of a log shows that it has the last change of rule. So one that replaces a cluster has no default.
+ * copy of a log shows that it has the last change of rule. So one that replaces a cluster with rules has no default.
  */
 final class RulesChoice {
     @Option(
@@ -23,7 +26,7 @@ final class RulesChoice {
     @Option(
             names = "--keep-rules",
             description =
-                    "Or declare that the rules which survived are the right ones. To replace a cluster takes one of these three.")
+                    "Or declare that the rules which survived are the right ones. To replace a cluster that has had rules takes one of these three.")
     boolean keep;
 
     @Option(names = "--no-rules", description = "Or begin with none.")
@@ -38,11 +41,22 @@ final class RulesChoice {
         return file == null ? null : RulesFile.read(file);
     }
 
-    /** Even a copy with no rule may be from before the first. */
-    void requireMade() {
-        if (keep || none || file != null) return;
-        throw CommandFailure.invalid(
-                "The new cluster would sell without any rule that was set or changed after this copy's end. Nothing was changed. Add "
-                        + "--rules FILE, which lists those that must hold; or --keep-rules, if none has changed since; or --no-rules.");
+    boolean isMade() {
+        return keep || none || file != null;
+    }
+
+    /** For every batch of the old cluster, unless the choice is made. */
+    static void requireNoRuleIn(Batch batch) {
+        batch.forEachControlRecord(record -> {
+            if (!(record instanceof ControlRecord.RuleAdded)) return;
+            throw CommandFailure.invalid(
+                    "The old cluster has had rules, and the new one would sell without any change of them that was lost. Run this again "
+                            + "with --rules FILE, which lists those that must hold, or with --keep-rules if none has changed since this copy's end.");
+        });
+    }
+
+    static void noteThatThereAreNone(Output output) {
+        output.note(
+                "It has no rules. If the old cluster had any, do this again with --rules, before anything can be sold.");
     }
 }

@@ -9,9 +9,11 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.OpeningRules;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.repair.LogSalvage;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.LogStart;
 import io.kestrel.model.Rule;
@@ -21,10 +23,12 @@ import io.kestrel.node.LogFiller;
 import io.kestrel.node.tree.ReplicaRecord;
 import io.kestrel.node.tree.SupersededMark;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,7 @@ public final class Promotion implements AutoCloseable {
     private final RestoreMark mark;
     private final LogSwap swap;
     private ReplicaRecord replica;
+    private @Nullable Consumer<Batch> inspector;
 
     private Promotion(Path folder, ReplicaRecord replica) {
         this.folder = folder;
@@ -72,6 +77,11 @@ public final class Promotion implements AutoCloseable {
         return new SupersededMark(folder).exists();
     }
 
+    /** It sees what the folder and the archive have intact, before the folder is promoted, and may throw to prevent that. */
+    public void showEveryBatchTo(Consumer<Batch> consumer) {
+        inspector = consumer;
+    }
+
     public ReplicaRecord replica() {
         return replica;
     }
@@ -92,6 +102,7 @@ public final class Promotion implements AutoCloseable {
             LongConsumer onPosition)
             throws IOException {
         swap.finishAnyCommitted();
+        boolean inspectedAll = inspectTheLog();
         boolean rewrites = LogStart.isMarkedIn(swap.log());
         long held;
         List<String> gaps = new ArrayList<>();
@@ -122,6 +133,7 @@ public final class Promotion implements AutoCloseable {
             var mender = new LogMender(
                     log, archive == null ? null : archive.log(), kinship.continuesTheReplica() && through > held);
             List<Long> unreadable = mender.mend();
+            if (!inspectedAll) inspectTheLog();
             long lastMissing = lastIndexToReplace(log);
             if (archive != null && lastMissing > 0) fetchOlder(archive, lastMissing, onPosition);
             for (long index : unreadable) {
@@ -148,6 +160,17 @@ public final class Promotion implements AutoCloseable {
      */
     public record Outcome(long heldBefore, ChainHead head, List<String> gaps) {}
 
+    /** False if damage may have hidden a batch. */
+    private boolean inspectTheLog() throws IOException {
+        return inspector == null
+                || !Files.isDirectory(swap.log())
+                || LogSalvage.read(swap.log(), 0, inspector).problems().isEmpty();
+    }
+
+    private void inspect(LogRecord record) {
+        if (inspector != null && record.batch() instanceof Batch batch) inspector.accept(batch);
+    }
+
     /** What a small replica has dropped. Where intact entries do not chain, nothing here tells which are wrong, so it is all. */
     private static long lastIndexToReplace(SegmentLog log) {
         return log.repair().brokenAtIndex() > 0 ? log.lastIndex() : log.start().index();
@@ -164,6 +187,7 @@ public final class Promotion implements AutoCloseable {
                     "Use another copy, or promote a replica that has the whole log.");
             while (draft.nextIndex() <= lastMissing) {
                 if (!(reader.nextRecord() instanceof LogRecord record)) throw gapAfter(tipOf(draft.written()));
+                inspect(record);
                 draft.add(record.entry());
                 onPosition.accept(positionOf(record));
             }
@@ -187,8 +211,10 @@ public final class Promotion implements AutoCloseable {
         var reader = new ArchiveReader(archive.log(), kept, AFTER_A_GAP);
         long reached = log.head().position();
         while (nextOf(reader, reached >= through) instanceof LogRecord record) {
+            inspect(record);
             reached = positionOf(record);
-            if (reached > through) break;
+            if (reached > through && inspector == null) break;
+            if (reached > through) continue;
             // First, or a crash could leave that history's events under the name of the earlier one.
             if (later != null && !later.history().equals(replica.history())) {
                 mark.begin();
