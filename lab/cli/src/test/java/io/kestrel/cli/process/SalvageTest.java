@@ -142,6 +142,20 @@ class SalvageTest extends RealProcessTest {
                 .hasLineCount(2);
     }
 
+    @Test
+    void soDoesOneWhosePromotionWasKilledAsItReplacedTheLog() throws IOException {
+        Path folder = folderOfSales(3);
+        Path aside = Files.move(folder.resolve("log"), dir.resolve("aside"));
+        Path log = Files.createDirectory(folder.resolve("log"));
+
+        for (String stage : List.of("promotion-whole", "promotion-moving")) {
+            aside = Files.move(aside, log.resolve(stage));
+            CommandRun run = CommandRun.of("salvage", folder.toString()).endedWith(ExitCode.FAILED);
+            assertThat(run.err()).contains("kestrel promote");
+            assertThat(run.out()).doesNotContain("\"moreEvents\":false");
+        }
+    }
+
     /** A node would take the damage for an unfinished write, and end its log there. */
     @Test
     void batchesBeyondDamageAreTakenAlsoIfNothingSaysThatTheyWereSynced() throws IOException {

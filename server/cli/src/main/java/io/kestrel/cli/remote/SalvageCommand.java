@@ -8,6 +8,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.repair.LogSalvage;
 import io.kestrel.log.segment.SetAsideFile;
 import io.kestrel.node.heal.FolderCheck;
+import io.kestrel.node.promotion.LogSwap;
 import io.kestrel.node.salvage.CutFile;
 import io.kestrel.node.salvage.CutName;
 import io.kestrel.node.salvage.SetAsideSurvey;
@@ -123,6 +124,9 @@ public final class SalvageCommand implements Callable<Integer> {
         var setAside = new SetAsideSurvey(path, after);
         LogSalvage.Summary log = LogSalvage.read(path.resolve("log"), after, print.andThen(setAside::seenElsewhere));
         problems.addAll(log.problems());
+        if (new LogSwap(path.resolve("log")).isHalfDone())
+            problems.add(
+                    "a promotion broke off as it replaced this log; run 'kestrel promote' again, and then salvage it");
         for (Path file : problems.isEmpty() ? setAside.withBatchesOfTheirOwn() : setAside.withBatches())
             problems.add("entries were set aside that this log may lack; salvage " + file + " too");
         output.note(

@@ -11,7 +11,12 @@ import java.util.stream.Stream;
  * Replaces a log by one that was written in a folder within it, since the log's own folder may be a mount point. The inner folder's
  * name says how far that has come, so it can be finished after a crash.
  */
-record LogSwap(Path log) {
+public record LogSwap(Path log) {
+    /** If so, the log's own folder may hold any part of the old log or of the new one. */
+    public boolean isHalfDone() {
+        return Files.exists(whole()) || Files.exists(moving());
+    }
+
     Path draft() {
         return log.resolve("promotion-draft");
     }
@@ -23,7 +28,7 @@ record LogSwap(Path log) {
     }
 
     void finishAnyCommitted() throws IOException {
-        Path moving = log.resolve("promotion-moving");
+        Path moving = moving();
         if (Files.exists(whole())) {
             for (Path old : filesIn(log)) Files.delete(old);
             Disk.syncDirectory(log);
@@ -38,6 +43,10 @@ record LogSwap(Path log) {
 
     private Path whole() {
         return log.resolve("promotion-whole");
+    }
+
+    private Path moving() {
+        return log.resolve("promotion-moving");
     }
 
     private void rename(Path from, Path to) throws IOException {
