@@ -34,6 +34,16 @@ do under the leader's load.
 Each follower sends 66 kB of probes a second, not 33. Where every voter is starved, a huge append costs as many
 leaders as there are voters, not a majority of them.
 
+## Costly appends then unseated sound leaders
+
+A reader suspected it of the first point of the fix. Three voters had two cores' threads and no compiler, and twelve clients sent
+appends of 10,000 tags under 300 rules, with no other load. The lead went round four times in 25 s, since each task kept its thread for
+longer than a leader may stall. With a compiler, or beside small appends, it did not show.
+
+Each 100 ms of processor time that the resolvers use now counts as progress too (`FairPool.progress`), and the same load unseated
+nobody. Counting the steps of walks lost, since not all costly work takes any. `FairPoolTest.aThreadThatIsBusyWithOneCostlyTask…`
+was seen to fail. The price is that a leader whose resolvers all spin for ever stays, as it did before.
+
 ## What is left
 
 A leader whose core is slow but all its own looks like any other. So it keeps a huge append for up to six seconds, if

@@ -233,7 +233,7 @@ public final class Appends implements AutoCloseable {
     /** Of the last step at which appends wait. Resolving more is no progress while the sequencer takes none. */
     public long sequencingProgress() {
         return commitLoop.rounds()
-                + (commitLoop.hasWaiting() ? 0 : workers.resolves().turns());
+                + (commitLoop.hasWaiting() ? 0 : workers.resolves().progress());
     }
 
     private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {

@@ -4,14 +4,18 @@ import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.io.ReadSlots;
 import io.kestrel.node.admission.LoadShedder;
 import io.kestrel.node.api.Caller;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -31,6 +35,9 @@ public final class FairPool implements AutoCloseable {
     private static final int MOST_SPARE_THREADS_PER_THREAD = 15;
     private static final int MOST_SPINS = 400;
 
+    /** Threads that do not get this much between them in the time that a leader may stall are starved, or hang. */
+    private static final long CPU_NANOS_OF_PROGRESS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ReentrantLock lock = new ReentrantLock();
     /** The thread that went idle last is woken first. Its core's cache is still warm, and the others can sleep on. */
     private final ArrayDeque<Condition> idle = new ArrayDeque<>();
@@ -48,6 +55,9 @@ public final class FairPool implements AutoCloseable {
     private final SpareThreads spareThreads;
     private final LongWalks longWalks;
     private final AtomicLong turns = new AtomicLong();
+    /** Its threads, without those that have gone to the long walks. */
+    private final Set<Thread> members = ConcurrentHashMap.newKeySet();
+
     private @Nullable Condition waking;
     private int wantedThreads;
     private int threads;
@@ -149,9 +159,13 @@ public final class FairPool implements AutoCloseable {
         task.caller().charge().release();
     }
 
-    /** How many tasks its threads have taken. */
-    public long turns() {
-        return turns.get();
+    /** Changes when a thread takes a task. While work waits, it also changes as they get on with costly ones. */
+    public long progress() {
+        if (!hasBacklog()) return turns.get();
+        long cpuNanos = 0;
+        for (Thread thread : members)
+            cpuNanos += Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+        return turns.get() + cpuNanos / CPU_NANOS_OF_PROGRESS;
     }
 
     /** Whether work waits that no thread is free for. */
@@ -181,10 +195,12 @@ public final class FairPool implements AutoCloseable {
         ReadSlots.capThisThread();
         DiskWait diskWait = diskWaitOfThisThread.get();
         spareThreads.watch(diskWait);
+        members.add(Thread.currentThread());
         try {
             takeTurns();
         } finally {
             spareThreads.forget(diskWait);
+            members.remove(Thread.currentThread());
         }
     }
 
@@ -296,6 +312,7 @@ public final class FairPool implements AutoCloseable {
     }
 
     private void replaceThisThread(Client client) {
+        members.remove(Thread.currentThread());
         acquire();
         try {
             finished(client, false);

@@ -50,6 +50,28 @@ class FairPoolTest {
         assertThatThrownBy(greedy.get(100)::join).hasMessageContaining("overloaded");
     }
 
+    /** Or costly appends would have each leader in turn give way. */
+    @Test
+    void aThreadThatIsBusyWithOneCostlyTaskMakesProgressWhileOthersWait() {
+        var begun = new CompletableFuture<Boolean>();
+        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+            var _ = single.submit(client(1), () -> {
+                begun.complete(true);
+                while (!diskAnswers.isDone()) Thread.onSpinWait();
+                return true;
+            });
+            begun.join();
+            var _ = single.submit(client(2), diskAnswers::join);
+            long before = single.progress();
+
+            long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+            while (single.progress() < before + 2 && System.nanoTime() - deadlineNanos < 0)
+                LockSupport.parkNanos(1_000_000);
+
+            assertThat(single.progress()).isGreaterThanOrEqualTo(before + 2);
+        }
+    }
+
     @Test
     void theExcessOfAnOverloadIsRefusedWithoutAThreadOfThePool() {
         var account = new MemoryAccount(1 << 20, 0);
