@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
@@ -170,6 +171,24 @@ class RestoreDefaultsTest extends PromotionFixture {
         assertThatThrownBy(() -> byThePreviousRelease(place, "five")).hasMessageContaining("entry-format-5");
         assertThat(dir.resolve("five")).doesNotExist();
         restore(place, "own", "--nodes", "1");
+    }
+
+    /** Expected to fail: that command copies batches as they come, and writes no mark of their format. */
+    @Test
+    void alsoIfItTookTheBackupItself() throws IOException {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        LocalNode node = cluster.node("n1");
+        await(
+                "the format to move",
+                () -> FormatFile.inspect(node.dataDir(), EntryFormat.NEWEST).format() > 4);
+        PreviousRelease.findOrBuild()
+                .kestrel("backup", backup(), "--connect", node.spec().grpc());
+
+        restore(backup(), "own", "--nodes", "1");
+        assumeFalse(
+                catchThrowable(() -> byThePreviousRelease(backup(), "five")) == null,
+                "expected failure: the previous release restores a backup of format 5 that it took itself");
     }
 
     @Test
