@@ -74,7 +74,7 @@ record Cell(String name, Supplier<@Nullable Object> getter, Consumer<Object> set
                 if (type.isRecord()) setter.accept(copyWith(field, value));
                 else field.set(first, value);
             } catch (ReflectiveOperationException e) {
-                throw new AssertionError(e);
+                throw new LinkageError(e.getMessage(), e);
             }
         });
     }
@@ -98,7 +98,7 @@ record Cell(String name, Supplier<@Nullable Object> getter, Consumer<Object> set
         try {
             return owner == null ? null : field.get(owner);
         } catch (IllegalAccessException e) {
-            throw new AssertionError(e);
+            throw new LinkageError(e.getMessage(), e);
         }
     }
 }

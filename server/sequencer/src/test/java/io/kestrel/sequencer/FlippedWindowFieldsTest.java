@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Like {@link FlippedWindowTest}, for every number, set and map that a busy window has, whatever its name. */
@@ -128,7 +129,7 @@ class FlippedWindowFieldsTest {
     }
 
     @SuppressWarnings("unchecked")
-    private static void collect(String name, Object held, List<Place> places, Set<Object> seen)
+    private static void collect(String name, @Nullable Object held, List<Place> places, Set<Object> seen)
             throws ReflectiveOperationException {
         if (held == null || !seen.add(held)) return;
         switch (held) {
