@@ -31,7 +31,7 @@ final class DueFollowUp {
         this.bytes = length;
         String key = FollowUp.keyOf(turn.dueMillis(), turn.position());
         ByteBuffer message = FollowUpMessage.asAppend(source, at, length, turn.position(), key);
-        this.append = FlatGroup.read(message.array(), 0, message.limit(), true);
+        this.append = FlatGroup.read(message.array(), message.arrayOffset(), message.limit(), true);
     }
 
     static List<DueFollowUp> allIn(DueRange range, Batch batch) {
