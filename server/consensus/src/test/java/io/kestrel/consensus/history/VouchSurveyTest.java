@@ -66,6 +66,21 @@ class VouchSurveyTest {
                 .isZero();
     }
 
+    /** n3 is being replaced by n4. */
+    @Test
+    void duringAJointChangeEachGroupMustAgreeAndHoldWhatReadersShare() {
+        var joint = new Voters(List.of("n1", "n2", "n4"), List.of("n1", "n2", "n3"));
+        Node base = new Node(1, UNCONFIRMED, 10, DISK_IS_CURRENT).with(n -> n.voters = joint);
+        Node leaving = new Node(3, UNCONFIRMED, 8, DISK_IS_CURRENT);
+        Node joining = new Node(4, UNCONFIRMED, 10, DISK_IS_CURRENT).with(n -> n.voters = joint);
+
+        assertThat(verdict(base, leaving)).isInstanceOf(Verdict.NotYet.class);
+        assertThat(verdict(base, joining)).isInstanceOf(Verdict.NotYet.class);
+        Verdict.Begin both = begin(leaving, base, joining);
+        assertThat(both.pledgers()).extracting(VouchStatus::id).containsExactly("n1", "n3", "n4");
+        assertThat(both.changeOfTheBase(NEW).lineage().fork().sharedThrough()).isEqualTo(8);
+    }
+
     @Test
     void nothingBeginsWithoutAMajorityOfVotersOrWithoutAWord() {
         Node survivor = new Node(1, SEALED, 10, null);
