@@ -80,6 +80,10 @@ It costs an audit of the whole index at the upgrade from `d09e3105`. Each merge 
 Each flush and each merged table costs a small synced file. A folder that was copied without its times has its index
 read once.
 
+An upgraded index that had no table yet warned that its filter of keys was damaged, since nothing took the manifest into the
+record. An independent check of upgrades saw it. An unknown manifest is now deleted in silence, and
+`FileRecordTest.theFilterOfAYoungIndex…` was seen to fail.
+
 ## Four faults of the first fix
 
 All were found by reading, except the last.

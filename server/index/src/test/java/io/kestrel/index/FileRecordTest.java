@@ -37,6 +37,23 @@ class FileRecordTest {
         }
     }
 
+    /** With no table either, nothing takes its files into the record. */
+    @Test
+    void theFilterOfAYoungIndexThatHasNoRecordIsNotTakenForDamage(@TempDir Path young) throws IOException {
+        try (var index = EventIndex.open(young, IndexOptions.TINY, () -> Long.MAX_VALUE)) {
+            index.settle();
+        }
+        assertThat(young.resolve("keys/manifest")).exists();
+        Files.delete(young.resolve("checked-files"));
+
+        try (var index = EventIndex.open(young, IndexOptions.TINY, () -> Long.MAX_VALUE)) {
+            index.settle();
+        }
+
+        assertThat(young.resolve("keys/damaged")).doesNotExist();
+        assertThat(young.resolve("keys/manifest")).exists();
+    }
+
     @Test
     void aCopyWithOtherTimesNeedsNoAudit() throws IOException {
         for (Path file : files("")) Files.setLastModifiedTime(file, FileTime.fromMillis(1));

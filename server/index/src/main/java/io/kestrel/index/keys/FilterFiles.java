@@ -190,6 +190,11 @@ final class FilterFiles {
     }
 
     void setAside(Path file) throws IOException {
+        // One that an earlier release wrote is merely unknown.
+        if (file.equals(manifest()) && !isChecked(file) && !checked.wasAltered(file)) {
+            Disk.deleteTree(file);
+            return;
+        }
         LOG.warn("{} is damaged or missing. That part of the filter of keys is made again. Check this disk.", file);
         if (Files.exists(file)) Disk.unlessFull(() -> new Quarantine(folder).move(file));
     }
