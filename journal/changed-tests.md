@@ -246,3 +246,23 @@ Each verdict is that of a reader who did not write the change. The latest reader
 | `RightDiskTest`, `FrontsTest` | A leftover entry, and a page back in memory. Both are inferred. | Set-ups replaced, with the same assertions |
 | `ReadCostTest` | The filter's growth | An expected failure |
 | `HttpOverloadTest`, `DisputedIndexTest`, `FairPoolTest`, `ConsoleTest`, `TicketsAppTest` | Races in the tests | Shown wrong, and replaced, as judged in the section before |
+
+## Since `01579143`
+
+Each change was read by someone who had not written it. Tests that only gained cases, moved helpers or were formatted are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ModellingGuideTest` | A follower is killed before the last booking | Stricter: that commit is now one that the disks do not prove |
+| `LogOwnerTest`, `VouchTest`, `OwnerlessLogTest` | A log that never had an owner lacks the new `log/owned` too | As strict, but for a foreign log that has lost only its owner. That case is restored, and passes. |
+| `PledgeTest` | Repeating the command no longer gets past the refusal | Stricter |
+| `RightDiskTest.assertACopyHoldsEverySale` | It passes over a kept copy of exactly the other side's sale | Shown wrong, and replaced. The copy of the four sales, and its state, are demanded as before. |
+| `HelmChartTest`, `SecondRegionGuideTest` | Replicas have certificates of their own | Stricter |
+| `DeliveryTest`, `DispatcherSimulation`, `RunningHandlersTest` | New cases and a new invariant; the worker echoes its confirmation | As strict or stricter |
+| `FlippedMemoryTest` | More seats, fields and answers. An expected failure became an assertion. | Stricter |
+| `FollowUpsTest` | The hold is 5 s, not 3, with the same second of slack, and restarts are added | As strict or stricter |
+| `IdleConnectionsTest` | Its floor and timeout are back | Restored |
+| `TagReservationTest`, `MemoryStore` | A tag under no rule; a store with ancestors, or no leader | As strict |
+| `OverloadTest` | Its fake node answers each call when it is ready | As strict: the same assertions and limits |
+| `PromoteTest`, up to `acd71a77` | Helpers moved to `PromotionFixture`, and cases were added | Stricter |
+| `TicketsAppTest`, up to `acd71a77` | Standing tickets count towards a fan's six, so nobody buys 35, and the exact counts rose | No test was left with the price of several tickets. Restored: two cost €40, and leave €210. |

@@ -199,10 +199,12 @@ class LogOwnerTest {
         cluster.assertNobodyIsConfirmed(List.of(node));
     }
 
-    @Test
-    void aLogThatNobodyClaimsIsSetAsideBeforeItsNodeJoins() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatNobodyClaimsIsSetAsideBeforeItsNodeJoins(boolean hadAnOwner) throws IOException {
         TestNode foreign = stoppedAfterASale("foreign");
-        TestCluster.asIfNeverOwned(foreign);
+        if (hadAnOwner) Files.delete(foreign.directory.resolve("log/owner"));
+        else TestCluster.asIfNeverOwned(foreign);
         try (var cluster = TestCluster.founded(directory.resolve("own"), 3)) {
             cluster.commit("sold");
             TestNode emptied = cluster.others(cluster.leader()).getFirst();

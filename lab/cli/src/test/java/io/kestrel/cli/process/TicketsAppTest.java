@@ -190,7 +190,8 @@ class TicketsAppTest extends RealProcessTest {
 
         browser.enter("#tickets", "2");
 
-        browser.awaitText("#standing-answer", "You bought 2");
+        browser.awaitText("#standing-answer", "You bought 2 standing for €40");
+        browser.awaitText("#on-the-card", "^210");
         assertThat(browser.evaluate("String(document.getElementById('standing').checkValidity())"))
                 .as("whether Enter would send the form again")
                 .isEqualTo("false");
