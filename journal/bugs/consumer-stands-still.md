@@ -41,3 +41,10 @@ a step that changes a deferral waits for its commit, and `position` stands still
 
 **What is left.** Messages that wait for a retry still fill a share, until they succeed or are parked (`aFreeKeyFlowsHoweverManyOthersWaitToBeTriedAgain`, expected to fail).
 Evicting them needs a row for their failures, and an index of due times. So do a strict consumer's parked messages that have no order key, by which a refill could find them.
+
+**An independent check of that fix** stopped a consumer with messages of 20 keys. One that is wider than the slack is turned away just below the limit, so the share never
+counted as crowded. Now a wait at the frontier's gate starts an eviction too, and a strict consumer's wide message waits as a deferral, never at a gate.
+Three cases of `theOtherKeysOfOneStuckKeysBacklogTakeNoMemory` were seen to fail.
+
+**A smaller leader crawled through wide messages,** as an independent check of consumers found. A pass read all keys of a message for each of them, and moved a busy key by one line.
+It now stops at the first key that the message waits for, and every consumer refills its freed keys at once. `StateLoaderTest.wideMessagesInABacklog…` failed with 3.4 million reads.

@@ -66,3 +66,6 @@ cases if the echo is ignored. It costs a field in both protocols, and a second m
 
 **Under a leader of `d09e3105`, `confirm` calls no receipt stale,** as an independent check of upgrades found. That leader can judge a receipt only by settling it, and a
 refusal would stop every worker that confirms until it is replaced. Our clients do not confirm what it deals. `ConfirmDuringUpgradeTest` is expected to fail.
+
+**A full disk made live workers seem silent,** as an independent check of the clients found: their confirmations were refused before they reached the dealer. Its timers now rest
+while the leader has no room or is not ready. A refusal by the worker's own node still counts as silence.

@@ -308,6 +308,9 @@ public final class Dealer {
         boolean more = view != null && !view.end().chain().isBefore(start) && step(view);
         // A search that began after a call, and reached the end of the log, has found all that the call may expect.
         boolean isAtTheEnd = !more && view != null && view.head() >= head;
+        // While calls are refused before they come here, no worker is silent or late.
+        boolean isReachable =
+                host.state().log().hasRoom() && host.state().readiness().isReady();
         long restNanos = changing(() -> {
             long soonest = LONGEST_REST_NANOS;
             for (ActiveConsumer consumer : active.values())
@@ -315,7 +318,7 @@ public final class Dealer {
                         soonest,
                         consumer.onTime(
                                 System.nanoTime(),
-                                !isBacklogged(),
+                                isReachable && !isBacklogged(),
                                 isAtTheEnd ? beganNanos : beganNanos - LONGEST_SEARCH_NANOS));
             return soonest;
         });

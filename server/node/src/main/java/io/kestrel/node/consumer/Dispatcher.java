@@ -207,6 +207,7 @@ final class Dispatcher {
         if (!hasParkedKeys() || ready.backlog() > 0) return false;
         if (!hasAllDeferrals) return !held.isEmpty() && share.isCrowdedByParking(held.heapBytes());
         return share.isCrowdedByParking(held.heapBytes())
+                || share.found.awaitsAKey()
                 || (isClogged() && !share.hasRoomToDefer(deferrable.last().outline));
     }
 
@@ -230,15 +231,15 @@ final class Dispatcher {
         isEvicting = wantsToEvict();
         storedSettledThrough = progress().settledThrough();
         hasAllDeferrals = false;
+        share.found.forgetObstacle();
     }
 
-    /** With the lock, as all else. Only a strict consumer's are tracked. */
     FreedKeys freedKeys() {
         return freed;
     }
 
     private void onFreed(String key) {
-        if (definition.strict()) freed.add(key, share.roomForFreedKeys());
+        freed.add(key, share.roomForFreedKeys());
     }
 
     long roomForEvictedDeferrals() {
@@ -372,7 +373,7 @@ final class Dispatcher {
         for (String key : message.orderKeys()) {
             if (keys.isDeferred(key) || deferredInIndex.contains(key) || isLong(key)) return true;
         }
-        return false;
+        return !hasAllDeferrals && share.found.wouldAwaitALine(message);
     }
 
     /** Messages that only wait get no more than half of the memory. */
@@ -414,6 +415,8 @@ final class Dispatcher {
             keys.deferFrom(key, message.first());
             // A long line asks for a refill of its own once it is empty.
             if (message.orderKeys().stream().anyMatch(this::isLong) || awaitsAnotherKey(message)) return;
+            // So does this one. At the gate it would keep all others out, behind a message that may be parked.
+            if (definition.strict() && share.returning.wouldAwaitALine(message)) return;
             if (!enter(message, share.returning)) {
                 keys.wantRefill(key, keys.lineLength(key) == 0);
                 return;

@@ -157,6 +157,19 @@ final class MemoryShare {
             return message;
         }
 
+        /** Whether it would be turned away until a line of one of its keys has gone, which may be never. */
+        boolean wouldAwaitALine(MessageOutline outline) {
+            return !fits(outline.heapBytes()) && outline.orderKeys().stream().anyMatch(key -> keys.lineLength(key) > 0);
+        }
+
+        boolean awaitsAKey() {
+            return isAwaited() && obstacle instanceof Obstacle(long _, String key) && key != null;
+        }
+
+        void forgetObstacle() {
+            obstacle = null;
+        }
+
         /** For a message that has a key in use. */
         boolean admitsDeferralOf(MessageOutline outline) {
             long bytes = bytesToDefer(outline);

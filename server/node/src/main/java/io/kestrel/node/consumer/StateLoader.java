@@ -129,6 +129,8 @@ final class StateLoader {
             change(dispatcher::giveUpDeferrals);
             stage = Stage.DEFERRALS;
             hasLeftDeferrals = true;
+            // The frontier comes next, or the deferrals could return before it has passed what stopped it.
+            lastTask = tasks.size() - 2;
         }
         isIndexStale = true;
         evictDeferrals(store);
@@ -311,8 +313,22 @@ final class StateLoader {
     private void refill(String key, Set<String> lent, Store store) {
         if (!mayRefill(key, store)) return;
         MessageFinder.Found found = store.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
+        if (!found.messages().isEmpty() && awaitsAnotherKey(found.messages().getFirst(), key, lent, store)) {
+            MessageOutline first = found.messages().getFirst();
+            change(() -> dispatcher.refill(key, List.of(first), first.last()));
+            return;
+        }
         lend(keysOf(found), lent, store);
         change(() -> dispatcher.refill(key, found.messages(), found.searchedThrough()));
+    }
+
+    /** It lends no key beyond the first that shows it. Otherwise a pass would read all keys of a wide message for each of them. */
+    private boolean awaitsAnotherKey(MessageOutline message, String key, Set<String> lent, Store store) {
+        for (String other : message.orderKeys()) {
+            lend(List.of(other), lent, store);
+            if (!other.equals(key) && dispatcher.deferredFrom(other) != message.first()) return true;
+        }
+        return false;
     }
 
     private void lend(List<String> keys, Set<String> lent, Store store) {

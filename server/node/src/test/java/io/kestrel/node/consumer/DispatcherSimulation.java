@@ -70,6 +70,9 @@ final class DispatcherSimulation {
     int gap = 1;
 
     boolean mayEvict = true;
+    boolean hasSlowReads;
+    /** One by one. */
+    long deferralsRead;
 
     Dispatcher dispatcher;
 
@@ -169,6 +172,7 @@ final class DispatcherSimulation {
 
         @Override
         public long deferredFrom(String key) {
+            deferralsRead++;
             return deferred.getOrDefault(key, 0L);
         }
 
@@ -209,7 +213,7 @@ final class DispatcherSimulation {
 
         @Override
         public boolean isTimeUp() {
-            return most < 3;
+            return most < 3 || hasSlowReads;
         }
     }
 

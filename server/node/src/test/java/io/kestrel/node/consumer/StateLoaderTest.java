@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Query;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,30 @@ class StateLoaderTest {
         }
 
         assertThat(world.unacknowledged).isEmpty();
+    }
+
+    @Test
+    void wideMessagesInABacklogCostASmallerLeaderFewReadsForEachKey() {
+        var world = new DispatcherSimulation(
+                ConsumerDefinition.of("mail", Query.ALL).orderBy("k"), 16 << 20);
+        world.slackBytes = 2 * MemoryShare.SLACK_BYTES;
+        int keys = 0;
+        for (int i = 0; i < 1500; i++) {
+            List<String> tags = new ArrayList<>(List.of("k-show-" + i % 2));
+            if (i > 600 && i % 45 == 0) while (tags.size() < 250) tags.add("k-seat-" + i + "-" + tags.size());
+            keys += tags.size();
+            world.append(1, false, tags.toArray(String[]::new));
+        }
+        world.workOff(_ -> false);
+        world.propose();
+        world.commitAll();
+
+        world.hasSlowReads = true;
+        world.changeToALeaderWith(256 << 10);
+        world.workOff(_ -> true);
+
+        assertThat(world.unacknowledged).isEmpty();
+        assertThat(world.deferralsRead).isLessThan(50L * keys);
     }
 
     private static Field field(Class<?> owner, String name) throws NoSuchFieldException {

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A strict consumer whose parked messages hold more keys than it has memory for. */
 class StuckKeysTest {
@@ -47,11 +50,18 @@ class StuckKeysTest {
         replayAll(world);
     }
 
-    @Test
-    void theOtherKeysOfOneStuckKeysBacklogTakeNoMemory() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 25, 100, 250})
+    void theOtherKeysOfOneStuckKeysBacklogTakeNoMemory(int otherKeys) {
         var world = new DispatcherSimulation(STRICT, 64 << 10);
         park(world, 1);
-        for (int i = 1; i < 1000; i++) world.append(1, false, "fan:0", "fan:" + i);
+        for (int from = 1; from < 1000; from += otherKeys)
+            world.append(
+                    1,
+                    false,
+                    IntStream.concat(IntStream.of(0), IntStream.range(from, from + otherKeys))
+                            .mapToObj(fan -> "fan:" + fan)
+                            .toArray(String[]::new));
 
         requireOnlyAFreeKeyToFlow(world);
         replayAll(world);
@@ -103,33 +113,36 @@ class StuckKeysTest {
         assertThat(world.progress().settledThrough()).isGreaterThanOrEqualTo(world.log.lastKey());
     }
 
-    @Test
-    void allThatWaitsForNoParkedMessageGoesOutInOrderUnderRandomWorkersOperatorsAndLeaders() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void allThatWaitsForNoParkedMessageGoesOutInOrderUnderRandomWorkersOperatorsAndLeaders(boolean hasWideMessages) {
         for (long seed = 0; seed < Long.getLong("seeds", 200); seed++) {
             try {
-                simulate(new SplittableRandom(seed));
+                simulate(new SplittableRandom(seed), hasWideMessages);
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("seed " + seed, failure);
             }
         }
     }
 
-    private static void simulate(SplittableRandom random) {
-        var world = new DispatcherSimulation(STRICT.maxAttempts(random.nextInt(1, 3)), 1L << random.nextInt(10, 16));
+    private static void simulate(SplittableRandom random, boolean hasWideMessages) {
+        // A message whose keys do not fit the share would stop the frontier.
+        int least = hasWideMessages ? 14 : 10;
+        var world = new DispatcherSimulation(STRICT.maxAttempts(random.nextInt(1, 3)), 1L << random.nextInt(least, 16));
         world.slackBytes = 2 * MemoryShare.SLACK_BYTES;
         int fans = 1 << random.nextInt(4, 11);
         List<Lease> out = new ArrayList<>();
         for (int step = 1; step <= 4000; step++) {
             int choice = random.nextInt(200);
-            if (choice < 30) append(world, fans, random);
+            if (choice < 30) append(world, fans, hasWideMessages && choice < 4 ? 60 : 4, random);
             else if (choice < 80) world.feed(random.nextInt(1, 20));
             else if (choice < 100) out.addAll(Dealt.leases(world.deal(random.nextInt(1, 9))));
             else if (choice < 140) endOne(world, out, random);
             else if (choice < 160) world.propose();
             else if (choice < 194) world.commitOne();
             else if (choice < 198) unparkAny(world, random);
-            else if (choice < 199) world.resizeShare(1L << random.nextInt(10, 16));
-            else world.changeToALeaderWith(1L << random.nextInt(10, 17));
+            else if (choice < 199) world.resizeShare(1L << random.nextInt(least, 16));
+            else world.changeToALeaderWith(1L << random.nextInt(least, 17));
             if (step % 16 == 0) world.requireHonestProgress();
             if (step % 1000 != 0) continue;
             out.forEach(world::acknowledge);
@@ -140,12 +153,12 @@ class StuckKeysTest {
         replayAll(world);
     }
 
-    private static void append(DispatcherSimulation world, int fans, SplittableRandom random) {
+    private static void append(DispatcherSimulation world, int fans, int tooManyKeys, SplittableRandom random) {
         world.gap = random.nextInt(2);
         world.append(
                 random.nextInt(1, 3),
                 false,
-                random.ints(random.nextInt(1, 4), 0, fans)
+                random.ints(random.nextInt(1, tooManyKeys), 0, fans)
                         .distinct()
                         .mapToObj(fan -> "fan:" + fan)
                         .toArray(String[]::new));
