@@ -137,6 +137,15 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A promoted disk from before the founding named a false fork point](bugs/promoted-disk-names-a-false-fork-point.md)
 - [A removed voter counted against a damaged suffix](bugs/removed-voter-counts-against-a-damaged-suffix.md)
 - [HANG8. After a majority restarted under load, many calls got no final answer](bugs/restarted-majority-leaves-calls-unanswered.md)
+- [A cut of the log stopped a voter that was comparing histories](bugs/a-cut-stops-the-history-monitor.md)
+- [After a vouch, a Java append that had lost its seat never got an answer](bugs/convoy-rival-names-an-old-predecessor.md)
+- [After a restore, a new client takes a lost position for one of the present (open)](bugs/new-client-takes-a-lost-position.md)
+- [A node that had not followed a vouch turned callers of the new history away for good](bugs/node-left-behind-turns-away-the-new-history.md)
+- [An ordered append with an `after` beyond the head got Unknown in place of Invalid](bugs/ordered-append-beyond-the-head-is-unknown.md)
+- [A Java client whose appends overloaded the cluster refused most of its reads](bugs/overloading-appends-refuse-reads.md)
+- [The previous release restores its own backup of a cluster of format 5](bugs/previous-release-restores-its-own-backup-of-format-5.md)
+- [A parent with a replica's certificate hid a restore from its child](bugs/replica-certificate-hides-a-restore.md)
+- [Salvage took a half-promoted folder for an empty one](bugs/salvage-of-a-half-promoted-folder.md)
 
 ## From `2f8ca06c` to `d09e3105`
 
