@@ -4,18 +4,24 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.log.io.PendingReads;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
+import io.kestrel.node.confirm.ConfirmRequest;
+import io.kestrel.node.confirm.Opinion;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -122,6 +128,43 @@ class UnfitLeaderTest {
         }
         hung.forEach(CompletableFuture::join);
         sellThrough(sick);
+    }
+
+    /** Such an append reaches neither its sequencer nor its log, and small ones keep committing. */
+    @Test
+    void alsoWhenNoLargeQuestionOfItsReachesAnotherVoter() throws ReflectiveOperationException {
+        KestrelNode sick = leader();
+        for (KestrelNode follower : nodes) {
+            if (!follower.equals(sick)) loseLargeQuestionsTo(follower);
+        }
+        Group large = Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[30_000]))));
+
+        await(() -> {
+            sellThrough(sick);
+            return sick.store()
+                            .append(large, Caller.within(2, Duration.ofMillis(500)))
+                            .join()
+                            .getFirst()
+                    instanceof AppendResult.Committed;
+        });
+    }
+
+    private static void loseLargeQuestionsTo(KestrelNode voter) throws ReflectiveOperationException {
+        Object held = voter;
+        for (String name : List.of("runtime", "store", "appends", "crossCheck", "network")) {
+            Field field = held.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            held = field.get(held);
+        }
+        ((PeerNetwork) held)
+                .serve(
+                        PeerServices.CONFIRM_FINDINGS,
+                        bytes -> bytes.length > 8000
+                                ? new CompletableFuture<>()
+                                : CompletableFuture.completedFuture(
+                                        Opinion.encode(ConfirmRequest.decode(bytes).parts().stream()
+                                                .<Opinion>map(_ -> Opinion.None.UNABLE)
+                                                .toList())));
     }
 
     @Test

@@ -60,6 +60,7 @@ public final class Appends implements AutoCloseable {
     private final FollowUpTimer followUps;
     private final Consumer<PendingAppend> asFront;
     private final Consumer<PendingAppend> asLeader;
+    private volatile long progress;
 
     public Appends(
             CommitTuning tuning,
@@ -219,7 +220,7 @@ public final class Appends implements AutoCloseable {
     }
 
     public boolean areWaitingToBeSequenced() {
-        return commitLoop.hasWaiting() || workers.resolves().hasBacklog();
+        return commitLoop.hasWaiting() || workers.resolves().hasBacklog() || crossCheck.reachesNobody();
     }
 
     public boolean isSequencingHugeOne() {
@@ -230,10 +231,15 @@ public final class Appends implements AutoCloseable {
         return commitLoop.cpuNanos();
     }
 
-    /** Of the last step at which appends wait. Resolving more is no progress while the sequencer takes none. */
+    /**
+     * Of the last step at which appends wait. Resolving more is no progress while the sequencer takes none, nor is committing small
+     * appends while no large one can be confirmed.
+     */
     public long sequencingProgress() {
-        return commitLoop.rounds()
-                + (commitLoop.hasWaiting() ? 0 : workers.resolves().progress());
+        if (!crossCheck.reachesNobody())
+            progress = commitLoop.rounds()
+                    + (commitLoop.hasWaiting() ? 0 : workers.resolves().progress());
+        return progress;
     }
 
     private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {

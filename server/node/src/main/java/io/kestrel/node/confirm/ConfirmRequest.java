@@ -3,10 +3,11 @@ package io.kestrel.node.confirm;
 import io.kestrel.node.bundle.Forwarded;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Asks a voter what its index finds for some groups. The answer is an {@link Opinion} of each. With none, it asks for a sign of life.
+ * Asks a voter what its index finds for some groups. The answer is an {@link Opinion} of each. A {@link #probe} has none.
  *
  * <pre>
  * isQuick:1 position:8 timestamp:8 (client:8 nanosLeft:8 asOf:8 isLone:1 length:4 body)*
@@ -16,10 +17,19 @@ import java.util.List;
  * @param position with the timestamp, where the leader's index ends. The voter waits until its own does.
  */
 public record ConfirmRequest(boolean isQuick, long position, long timestampMillis, List<Part> parts) {
+    /** More than a jumbo frame. */
+    static final int PROBE_BYTES = 10_000;
+
+    private static final long POSITION_OF_A_PROBE = -1;
     private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
     private static final int PART_HEADER_BYTES = 3 * Long.BYTES + 1 + Integer.BYTES;
 
     public record Part(long client, long nanosLeft, long asOf, boolean isLone, ByteBuffer body) {}
+
+    /** Asks for a sign of life. It is padded, so that it fails where only small packets pass. */
+    static byte[] probe() {
+        return Arrays.copyOf(new ConfirmRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode(), PROBE_BYTES);
+    }
 
     byte[] encode() {
         int bytes = HEADER_BYTES;
@@ -45,7 +55,7 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
     public static ConfirmRequest decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         var request = new ConfirmRequest(in.get() != 0, in.getLong(), in.getLong(), new ArrayList<>());
-        while (in.hasRemaining())
+        while (request.position != POSITION_OF_A_PROBE && in.hasRemaining())
             request.parts.add(
                     new Part(in.getLong(), in.getLong(), in.getLong(), in.get() != 0, Forwarded.readPart(in)));
         return request;

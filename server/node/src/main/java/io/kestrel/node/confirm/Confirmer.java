@@ -58,6 +58,7 @@ final class Confirmer {
 
     private boolean isProbed;
     private boolean failedItsProbe;
+    private boolean owesALargeAnswer;
     private long probedNanos = System.nanoTime() - SILENCE_LASTS_NANOS;
 
     Confirmer(Member member, PeerNetwork network, long roomBytes, Executor ownThread, Listener listener) {
@@ -112,6 +113,7 @@ final class Confirmer {
                 (opinions, failure) -> {
                     addUnanswered(kind, -bytes);
                     if (failure == null) failedItsProbe = false;
+                    if (failure == null && bytes >= ConfirmRequest.PROBE_BYTES) owesALargeAnswer = false;
                     for (int i = 0; i < questions.size(); i++)
                         listener.onOpinion(
                                 questions.get(i), this, failure == null ? opinions.get(i) : Opinion.None.BUSY);
@@ -163,15 +165,21 @@ final class Confirmer {
     void probe(long nowNanos) {
         if (isProbed || nowNanos - probedNanos < BETWEEN_PROBES_NANOS || isOfEarlierRelease()) return;
         isProbed = true;
-        byte[] request = new ConfirmRequest(true, 0, 0, List.of()).encode();
-        var _ = network.call(member.peerAddress(), PeerServices.CONFIRM_FINDINGS, request, PROBE_TIMEOUT)
+        owesALargeAnswer = true;
+        var _ = network.call(member.peerAddress(), PeerServices.CONFIRM_FINDINGS, ConfirmRequest.probe(), PROBE_TIMEOUT)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             isProbed = false;
                             failedItsProbe = failure != null;
+                            if (failure == null) owesALargeAnswer = false;
                             probedNanos = System.nanoTime();
                         },
                         ownThread);
+    }
+
+    /** Whether it has answered no call of a probe's size since it was last probed. */
+    boolean owesALargeAnswer() {
+        return owesALargeAnswer && !isOfEarlierRelease();
     }
 
     boolean isSilent(long nowNanos) {

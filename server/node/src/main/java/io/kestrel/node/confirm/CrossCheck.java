@@ -4,6 +4,7 @@ import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.state.IndexedLog;
@@ -37,6 +38,9 @@ public final class CrossCheck implements AutoCloseable {
     /** Now and then all are asked, so that the nearest comes to be preferred. */
     private static final long BETWEEN_RACES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A question that has waited this long has the voters probed. Its caller may not wait until it is overdue. */
+    private static final long UNTIL_PROBES_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Consensus consensus;
@@ -58,6 +62,7 @@ public final class CrossCheck implements AutoCloseable {
     private String preferred = "";
     private long racedNanos = System.nanoTime();
     private boolean isSweepDue;
+    private volatile boolean reachesNobody;
     private volatile long wentAloneNanos = System.nanoTime() - REMEMBERED_NANOS;
 
     /** @param rulesAt those that this leader has at one of its recent heads */
@@ -105,6 +110,11 @@ public final class CrossCheck implements AutoCloseable {
         return false;
     }
 
+    /** Whether every other voter has yet to answer its probe. If that lasts, large appends cannot commit under this leader. */
+    public boolean reachesNobody() {
+        return reachesNobody;
+    }
+
     public Map<String, Object> details() {
         return Map.of("confirmed", confirmed.sum(), "unconfirmed", unconfirmed.sum(), "fenced", disputes.fenced());
     }
@@ -128,7 +138,10 @@ public final class CrossCheck implements AutoCloseable {
                 .toList();
         for (int left = tasks.size(); left > 0; left--) tasks.remove().run();
         for (Confirmer voter : voters) voter.send(indexed.end());
-        if (!isSweepDue && !open.isEmpty()) {
+        reachesNobody = !voters.isEmpty()
+                && voters.stream().allMatch(Confirmer::owesALargeAnswer)
+                && consensus.role() == NodeStatus.Role.LEADER;
+        if (!isSweepDue && (!open.isEmpty() || reachesNobody)) {
             isSweepDue = true;
             deadlines.after(Duration.ofNanos(SWEEP_NANOS), () -> post(this::sweep));
         }
@@ -186,6 +199,8 @@ public final class CrossCheck implements AutoCloseable {
                 askAll(question, nowNanos);
         }
         open.removeIf(question -> question.confirmed.isDone());
+        if (reachesNobody || (!open.isEmpty() && nowNanos - open.getFirst().openedNanos > UNTIL_PROBES_NANOS))
+            voters.forEach(voter -> voter.probe(nowNanos));
     }
 
     private void askAll(OpenQuestion question, long nowNanos) {

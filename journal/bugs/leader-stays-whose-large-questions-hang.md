@@ -1,0 +1,21 @@
+# A leader stayed although no large append could be confirmed
+
+**Found by** a run of the old reproductions, with `consensus-penalties-keep-a-sick-leader`. `d09e3105` passes it.
+
+**How it showed.** The leader's own connections hung on large packets. An append of 30 kB got 504 for as long as that lasted,
+small ones committed, and the leader stayed.
+
+**Cause.** Since [a second index confirms each append](commits-rested-on-one-index.md), the leader first sends it to another
+voter. That call hung, so the append reached neither the sequencer nor the log, which are where stalls were timed. The probe that
+tells a silent voter from one that is counting had 17 bytes, and passed.
+
+**Fix.** That probe has 10 kB, and goes out once a question has waited 30 ms. While every other voter owes an answer to it, appends
+count as waiting and small commits as no progress. The leader then gives way as for any stall, so only if a majority is healthy.
+
+Timing the question itself lost, since a costly one takes long under any leader. Going on unconfirmed lost, since it would let a
+fault of the network switch the second check off.
+
+**Test.** `UnfitLeaderTest.alsoWhenNoLargeQuestionOfItsReachesAnotherVoter`, which was seen to fail. The script passes.
+
+**Cost.** Up to 100 kB a second to each voter while questions are slow, and 10 kB a second under load otherwise. A leader whose calls
+no voter answers for 0.9 s gives way. A path that loses only packets of over 10 kB is not noticed.
