@@ -9,3 +9,6 @@ fresh look-up, and others nothing.
 **What is left.** An attempt that is still in flight at the instant when the format rises, and is resent just then, has two keys. This is by reading.
 
 **Tests.** `UmaDbTest.aRetryUnderAnotherTraceIsStoredOnceWithoutAConditionToo`, and the one after it.
+
+**Events that were stored with no tracking position passed for a request with one,** which was told success although its position was not recorded. An independent check
+suspected it. They are now compared as they would be stored. `UmaDbTest.eventsThatWereStoredWithoutATrackingPosition…` was seen to fail.

@@ -533,6 +533,15 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
+    void eventsThatWereStoredWithoutATrackingPositionDoNotPassForThoseWithOne() {
+        Uma.Event sale = sold().build();
+        append(unless(SEAT, 0).addEvents(traced(sale, "1")));
+
+        assertThat(failure(unless(SEAT, 0).mergeFrom(tracked(7).build()).addEvents(traced(sale, "2"))))
+                .hasMessageContaining("matches the append's condition");
+    }
+
+    @Test
     void ofRivalsWithOneTrackingPositionExactlyOneCommits() {
         try (ExecutorService rivals = Executors.newVirtualThreadPerTaskExecutor()) {
             // Held back until all of them have read the old position.

@@ -111,7 +111,7 @@ final class UmaAppend {
                     var broken = (AppendResult.BrokenClause) conflict.cause();
                     if (condition instanceof Clause clause
                             && broken.clause() == 0
-                            && TracedResend.find(call, events, () -> firstBreaking(clause, new UmaView(call)))
+                            && TracedResend.find(call, next.events(), () -> firstBreaking(clause, new UmaView(call)))
                                     instanceof Position last) return last.value();
                     reconsider(broken);
                 }
