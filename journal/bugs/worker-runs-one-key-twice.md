@@ -68,4 +68,4 @@ cases if the echo is ignored. It costs a field in both protocols, and a second m
 refusal would stop every worker that confirms until it is replaced. Our clients do not confirm what it deals. `ConfirmDuringUpgradeTest` is expected to fail.
 
 **A full disk made live workers seem silent,** as an independent check of the clients found: their confirmations were refused before they reached the dealer. Its timers now rest
-while the leader has no room or is not ready. A refusal by the worker's own node still counts as silence.
+while the leader has no room or is not ready. `WorkerOnAFullDiskTest` was seen to fail. A refusal by the worker's own node still counts as silence.
