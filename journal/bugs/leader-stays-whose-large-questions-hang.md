@@ -9,13 +9,16 @@ small ones committed, and the leader stayed.
 voter. That call hung, so the append reached neither the sequencer nor the log, which are where stalls were timed. The probe that
 tells a silent voter from one that is counting had 17 bytes, and passed.
 
-**Fix.** That probe has 10 kB, and goes out once a question has waited 30 ms. While every other voter owes an answer to it, appends
+**Fix.** A probe of 10 kB goes out once questions of a kilobyte have waited 30 ms. While every other voter owes an answer to it, appends
 count as waiting and small commits as no progress. The leader then gives way as for any stall, so only if a majority is healthy.
 
 Timing the question itself lost, since a costly one takes long under any leader. Going on unconfirmed lost, since it would let a
 fault of the network switch the second check off.
 
-**Test.** `UnfitLeaderTest.alsoWhenNoLargeQuestionOfItsReachesAnotherVoter`, which was seen to fail. The script passes.
+The first try made the one probe large. Where no large packet reached any voter, all then counted as silent, which held up small
+appends too. `UnfitLeaderTest.smallAppendsBringNoLargeProbe` was seen to fail on that.
 
-**Cost.** Up to 100 kB a second to each voter while questions are slow, and 10 kB a second under load otherwise. A leader whose calls
+**Test.** `UnfitLeaderTest.alsoWhenNoLargeQuestionOfItsReachesAnotherVoter`, which was seen to fail. The script passes, with pauses of about a second.
+
+**Cost.** Up to 100 kB a second to each voter while questions are slow. A leader whose calls
 no voter answers for 0.9 s gives way. A path that loses only packets of over 10 kB is not noticed.

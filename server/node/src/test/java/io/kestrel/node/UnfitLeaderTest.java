@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,7 @@ class UnfitLeaderTest {
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
     private final ClaimedPorts ports = new ClaimedPorts();
+    private final List<CompletableFuture<byte[]>> lostQuestions = new CopyOnWriteArrayList<>();
     private int sales;
 
     @BeforeEach
@@ -149,7 +151,20 @@ class UnfitLeaderTest {
         });
     }
 
-    private static void loseLargeQuestionsTo(KestrelNode voter) throws ReflectiveOperationException {
+    /** One that is lost would hold them up. */
+    @Test
+    void smallAppendsBringNoLargeProbe() throws ReflectiveOperationException {
+        for (KestrelNode node : nodes) loseLargeQuestionsTo(node);
+
+        for (int sale = 0; sale < 20; sale++) {
+            sellThrough(leader());
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+
+        assertThat(lostQuestions).isEmpty();
+    }
+
+    private void loseLargeQuestionsTo(KestrelNode voter) throws ReflectiveOperationException {
         Object held = voter;
         for (String name : List.of("runtime", "store", "appends", "crossCheck", "network")) {
             Field field = held.getClass().getDeclaredField(name);
@@ -160,11 +175,16 @@ class UnfitLeaderTest {
                 .serve(
                         PeerServices.CONFIRM_FINDINGS,
                         bytes -> bytes.length > 8000
-                                ? new CompletableFuture<>()
+                                ? lost()
                                 : CompletableFuture.completedFuture(
                                         Opinion.encode(ConfirmRequest.decode(bytes).parts().stream()
                                                 .<Opinion>map(_ -> Opinion.None.UNABLE)
                                                 .toList())));
+    }
+
+    private CompletableFuture<byte[]> lost() {
+        lostQuestions.add(new CompletableFuture<>());
+        return lostQuestions.getLast();
     }
 
     @Test

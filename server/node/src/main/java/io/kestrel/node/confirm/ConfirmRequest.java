@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Asks a voter what its index finds for some groups. The answer is an {@link Opinion} of each. A {@link #probe} has none.
+ * Asks a voter what its index finds for some groups. The answer is an {@link Opinion} of each. With none, it asks for a sign of life.
  *
  * <pre>
  * isQuick:1 position:8 timestamp:8 (client:8 nanosLeft:8 asOf:8 isLone:1 length:4 body)*
@@ -27,7 +27,7 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
     public record Part(long client, long nanosLeft, long asOf, boolean isLone, ByteBuffer body) {}
 
     /** Asks for a sign of life. It is padded, so that it fails where only small packets pass. */
-    static byte[] probe() {
+    static byte[] largeProbe() {
         return Arrays.copyOf(new ConfirmRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode(), PROBE_BYTES);
     }
 

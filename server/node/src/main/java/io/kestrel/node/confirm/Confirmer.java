@@ -58,7 +58,9 @@ final class Confirmer {
 
     private boolean isProbed;
     private boolean failedItsProbe;
+    private boolean hasALargeProbe;
     private boolean owesALargeAnswer;
+    private long probedLargeNanos = System.nanoTime() - BETWEEN_PROBES_NANOS;
     private long probedNanos = System.nanoTime() - SILENCE_LASTS_NANOS;
 
     Confirmer(Member member, PeerNetwork network, long roomBytes, Executor ownThread, Listener listener) {
@@ -165,19 +167,34 @@ final class Confirmer {
     void probe(long nowNanos) {
         if (isProbed || nowNanos - probedNanos < BETWEEN_PROBES_NANOS || isOfEarlierRelease()) return;
         isProbed = true;
-        owesALargeAnswer = true;
-        var _ = network.call(member.peerAddress(), PeerServices.CONFIRM_FINDINGS, ConfirmRequest.probe(), PROBE_TIMEOUT)
+        byte[] request = new ConfirmRequest(true, 0, 0, List.of()).encode();
+        var _ = network.call(member.peerAddress(), PeerServices.CONFIRM_FINDINGS, request, PROBE_TIMEOUT)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             isProbed = false;
                             failedItsProbe = failure != null;
-                            if (failure == null) owesALargeAnswer = false;
                             probedNanos = System.nanoTime();
                         },
                         ownThread);
     }
 
-    /** Whether it has answered no call of a probe's size since it was last probed. */
+    /** Its failure is no silence, since small questions may still pass. */
+    void probeWithALargeCall(long nowNanos) {
+        if (hasALargeProbe || nowNanos - probedLargeNanos < BETWEEN_PROBES_NANOS || isOfEarlierRelease()) return;
+        hasALargeProbe = true;
+        owesALargeAnswer = true;
+        var _ = network.call(
+                        member.peerAddress(), PeerServices.CONFIRM_FINDINGS, ConfirmRequest.largeProbe(), PROBE_TIMEOUT)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            hasALargeProbe = false;
+                            if (failure == null) owesALargeAnswer = false;
+                            probedLargeNanos = System.nanoTime();
+                        },
+                        ownThread);
+    }
+
+    /** Whether it has answered no call of that size since the last such probe. */
     boolean owesALargeAnswer() {
         return owesALargeAnswer && !isOfEarlierRelease();
     }

@@ -38,8 +38,13 @@ public final class CrossCheck implements AutoCloseable {
     /** Now and then all are asked, so that the nearest comes to be preferred. */
     private static final long BETWEEN_RACES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A question that has waited this long has the voters probed. Its caller may not wait until it is overdue. */
+    /** Questions that may fill a packet, and have waited this long, bring large probes. Their callers may not wait until they are overdue. */
     private static final long UNTIL_PROBES_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final int LEAST_LARGE_BYTES = 1000;
+
+    /** Longer than a leader may stall. They must end, since one that is lost holds up the small questions behind it. */
+    private static final long PROBES_GO_ON_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -61,6 +66,7 @@ public final class CrossCheck implements AutoCloseable {
     private List<Confirmer> voters = List.of();
     private String preferred = "";
     private long racedNanos = System.nanoTime();
+    private long largeOnesWaitedNanos = System.nanoTime() - PROBES_GO_ON_NANOS;
     private boolean isSweepDue;
     private volatile boolean reachesNobody;
     private volatile long wentAloneNanos = System.nanoTime() - REMEMBERED_NANOS;
@@ -110,7 +116,7 @@ public final class CrossCheck implements AutoCloseable {
         return false;
     }
 
-    /** Whether every other voter has yet to answer its probe. If that lasts, large appends cannot commit under this leader. */
+    /** Whether every other voter has yet to answer a large probe. If that lasts, large appends cannot commit under this leader. */
     public boolean reachesNobody() {
         return reachesNobody;
     }
@@ -138,7 +144,8 @@ public final class CrossCheck implements AutoCloseable {
                 .toList();
         for (int left = tasks.size(); left > 0; left--) tasks.remove().run();
         for (Confirmer voter : voters) voter.send(indexed.end());
-        reachesNobody = !voters.isEmpty()
+        reachesNobody = System.nanoTime() - largeOnesWaitedNanos < PROBES_GO_ON_NANOS
+                && !voters.isEmpty()
                 && voters.stream().allMatch(Confirmer::owesALargeAnswer)
                 && consensus.role() == NodeStatus.Role.LEADER;
         if (!isSweepDue && (!open.isEmpty() || reachesNobody)) {
@@ -199,8 +206,11 @@ public final class CrossCheck implements AutoCloseable {
                 askAll(question, nowNanos);
         }
         open.removeIf(question -> question.confirmed.isDone());
-        if (reachesNobody || (!open.isEmpty() && nowNanos - open.getFirst().openedNanos > UNTIL_PROBES_NANOS))
-            voters.forEach(voter -> voter.probe(nowNanos));
+        boolean largeOnesWait = !open.isEmpty()
+                && nowNanos - open.getFirst().openedNanos > UNTIL_PROBES_NANOS
+                && open.stream().mapToLong(OpenQuestion::bytes).sum() >= LEAST_LARGE_BYTES;
+        if (largeOnesWait) largeOnesWaitedNanos = nowNanos;
+        if (largeOnesWait || reachesNobody) voters.forEach(voter -> voter.probeWithALargeCall(nowNanos));
     }
 
     private void askAll(OpenQuestion question, long nowNanos) {
