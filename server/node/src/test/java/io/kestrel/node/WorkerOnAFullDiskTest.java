@@ -12,6 +12,7 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
@@ -56,10 +57,20 @@ class WorkerOnAFullDiskTest {
             full.set(false);
             await(() -> node.node.state().log().hasRoom());
 
-            consumers.confirm("mail", "a", "", receipts, caller());
+            await(() -> isConfirmed(consumers, receipts));
             assertThat(receive(consumers)).isEmpty();
             consumers.settle("mail", receipts, null, caller());
             await(() -> !receive(consumers).isEmpty());
+        }
+    }
+
+    /** A node that fell behind while its disk was full is not ready at once. */
+    private static boolean isConfirmed(Consumers consumers, List<String> receipts) {
+        try {
+            consumers.confirm("mail", "a", "", receipts, caller());
+            return true;
+        } catch (UnavailableException _) {
+            return false;
         }
     }
 
