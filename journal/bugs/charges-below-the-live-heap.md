@@ -61,3 +61,9 @@ The test gives a case five attempts. In a run on busy cores that logged each, 3 
 third. Each time the process had grown once by 6 to 10 MB, and kept that after the clients had gone. A charge that is too
 low in every attempt still fails, and one that is not given back fails at once. The attempts do hide what is held only
 now and then, or only the first time, and so does the allowance of 256 KiB for a case that is charged little more.
+
+## A deeper stack
+
+`ChargedMemoryTest` failed in a full run on `024a41bc`, and again alone: a waiting append of UmaDB's held 10,880 bytes, and was charged 10,080. The allowance is 524 for each of its 500 calls, so
+it had passed narrowly before. Printing every margin showed that other calls with a thread have 4 KB to spare. This one waits deeper, since it looks its key up and resends. It and /dcb's append
+are now charged 4 KiB more. Raising every thread's charge would have cost small nodes subscribers.

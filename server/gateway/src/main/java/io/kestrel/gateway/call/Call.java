@@ -71,6 +71,9 @@ public final class Call {
 
     /** A virtual thread and its stack, which may wait in the store long after the client has gone. */
     private static final int THREAD_BYTES = 6 << 10;
+
+    /** Beyond that, for a thread that waits deep in the path of an append. Frames are largest before they are optimised. */
+    private static final int APPEND_STACK_BYTES = 4 << 10;
     /** The little that is encoded but not yet sent. */
     private static final int STREAM_BYTES = 6 << 10;
     /** The node keeps each tag and type of a subscription in a table. */
@@ -142,6 +145,11 @@ public final class Call {
                 admission.newThread(() -> run(work), () -> run(() -> onShed.accept(AdmissionControl.waitedTooLong())));
         thread = worker;
         worker.start();
+    }
+
+    /** Before this call's thread does anything towards an append that it will {@linkplain #settle settle}. */
+    public void makeRoomToSettle() {
+        if (!caller.charge().tryGrow(APPEND_STACK_BYTES)) throw AdmissionControl.overloaded();
     }
 
     /** For sending a long answer that stands, and so is never shed. It waits in {@link #awaitReader}. */

@@ -44,6 +44,7 @@ final class DcbRoutes {
     private static void append(Request request, Call call, Response response) {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
+        call.makeRoomToSettle();
         if (keyOf(request, append, call) instanceof String key) append = append.withKey(key);
         // A caller's own key says which request this is, whatever its events look like.
         AppendResult answer =

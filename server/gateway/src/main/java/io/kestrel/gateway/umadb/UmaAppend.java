@@ -40,6 +40,7 @@ final class UmaAppend {
     UmaAppend(Uma.AppendRequest request, Call call) {
         FromWire.requireKnownFields(request);
         FromWire.requireKnownFields(request.getTrackingInfo());
+        call.makeRoomToSettle();
         this.call = call;
         this.events = request.getEventsList().stream().map(UmaWire::event).toList();
         this.tracking = request.hasTrackingInfo()
