@@ -48,3 +48,6 @@ Three cases of `theOtherKeysOfOneStuckKeysBacklogTakeNoMemory` were seen to fail
 
 **A smaller leader crawled through wide messages,** as an independent check of consumers found. A pass read all keys of a message for each of them, and moved a busy key by one line.
 It now stops at the first key that the message waits for, and every consumer refills its freed keys at once. `StateLoaderTest.wideMessagesInABacklog…` failed with 3.4 million reads.
+
+**A wide message that had come in without its keys** closed every gate, while the parked ones left it no room and did not crowd the share. The same independent check found it.
+They are now evicted for it. `theyMakeRoomForTheKeysOfAWideMessage` was seen to fail.

@@ -205,6 +205,7 @@ final class Dispatcher {
     boolean wantsToEvict() {
         if (isEvicting) return true;
         if (!hasParkedKeys() || ready.backlog() > 0) return false;
+        if (!held.isEmpty() && share.needsRoomForKeys()) return true;
         if (!hasAllDeferrals) return !held.isEmpty() && share.isCrowdedByParking(held.heapBytes());
         return share.isCrowdedByParking(held.heapBytes())
                 || share.found.awaitsAKey()

@@ -94,6 +94,11 @@ final class MemoryShare {
         return missingKeyBytes > 0 && messageBytes + missingKeyBytes <= mostBytes ? keyless : null;
     }
 
+    /** Whether a message lacks its keys only because of others. */
+    boolean needsRoomForKeys() {
+        return keyless != null && missingKeyBytes > 0 && missingKeyBytes < mostBytes && awaitingKeys() == null;
+    }
+
     boolean lacksItsKeys(OpenMessage message) {
         return message.equals(keyless);
     }

@@ -68,6 +68,20 @@ class StuckKeysTest {
     }
 
     @Test
+    void theyMakeRoomForTheKeysOfAWideMessage() {
+        var world = new DispatcherSimulation(STRICT, 64 << 10);
+        park(world, 85);
+        world.append(
+                1,
+                false,
+                IntStream.range(1000, 1150).mapToObj(fan -> "fan:" + fan).toArray(String[]::new));
+        failAll(world);
+
+        requireOnlyAFreeKeyToFlow(world);
+        replayAll(world);
+    }
+
+    @Test
     void noneIsEvictedWhileThePreviousReleaseCouldLead() {
         var world = new DispatcherSimulation(STRICT, 64 << 10);
         world.mayEvict = false;
