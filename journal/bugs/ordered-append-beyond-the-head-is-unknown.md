@@ -18,3 +18,6 @@
 **Tests.** `AppendOrderTest.eachOfSeveralWithAnAfterBeyondTheHeadIsInvalid`, on a real node, and two cases of `BeyondHeadTest` failed without the fix.
 
 **Cost.** If the other copy's node falls silent during that wait, the Unknown comes at the deadline.
+
+**The other kinds.** An independent check of the fix got Unknown for about a fifth of 1,000 appends with a reader's token. The cause was the same, and the fix had covered only `BEYOND_HEAD`. It now covers all four kinds
+of Invalid that hold for one copy only, and the wait ends as soon as a copy's stream does. `soItIsForEveryOtherObjectionToOneCopy` and `itStopsWaitingOnceACopyIsLost` failed before.

@@ -72,7 +72,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     private boolean staysInDoubt;
 
     /** The answer to one copy while others were out. It is this call's once none of them can commit either. */
-    private @Nullable Invalid beyondHead;
+    private @Nullable Invalid objection;
 
     /** @param abandons unless it is set, an append with no events is Invalid */
     AppendCall(
@@ -169,21 +169,24 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Override
     void onAttemptLost() {
         staysInDoubt = true;
+        if (isSentNoMore()) giveUp(null);
     }
 
-    /** Another copy could commit once the log has grown, and pass over what its condition was to check. */
+    /** It has left its place, so another copy could commit out of order. */
     boolean isSentNoMore() {
-        return beyondHead != null;
+        return objection != null;
     }
 
     @Override
     @Nullable
     List<AppendResult> interpret(Answer reply, int attempt) {
         List<AppendResult> results = decode(reply);
-        if (isBeyondHead(results.get(0)) && hasOrderedCopiesOut()) awaitTheOtherCopies((Invalid) results.get(0));
+        if (isAboutThisAttemptOnly(results.get(0)) && hasOrderedCopiesOut())
+            awaitTheOtherCopies((Invalid) results.get(0));
         if (isSentNoMore()) {
             // It has left its place, so even a commit can only be called Unknown: it may be out of order.
-            boolean notApplied = results.stream().allMatch(each -> each instanceof Refused || isBeyondHead(each));
+            boolean notApplied =
+                    results.stream().allMatch(each -> each instanceof Refused || isAboutThisAttemptOnly(each));
             return notApplied && --mayHaveApplied > 0 ? null : answers();
         }
         boolean open = false;
@@ -206,8 +209,8 @@ final class AppendCall extends Call<List<AppendResult>> {
         return results.size() == 1 && results.get(0).equals(settled[0]) ? results : answers();
     }
 
-    private static boolean isBeyondHead(AppendResult result) {
-        return result instanceof Invalid invalid && invalid.kind() == Invalid.Kind.BEYOND_HEAD;
+    private static boolean isAboutThisAttemptOnly(AppendResult result) {
+        return result instanceof Invalid invalid && ABOUT_THIS_ATTEMPT_ONLY.contains(invalid.kind());
     }
 
     /** With no fault, since it is sent again as soon as a predecessor proves Invalid. */
@@ -216,7 +219,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     }
 
     private void awaitTheOtherCopies(Invalid answer) {
-        beyondHead = answer;
+        objection = answer;
         setBack(IN_DOUBT + answer.message());
         // From here on, no attempt that is still out is the latest, so none asks for another.
         attempts++;
@@ -233,9 +236,7 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     /** Most kinds of Invalid hold for every copy of a request. These say nothing about an earlier one. */
     private AppendResult unlessInDoubt(AppendResult result) {
-        if (mayHaveApplied > 1
-                && result instanceof Invalid invalid
-                && ABOUT_THIS_ATTEMPT_ONLY.contains(invalid.kind())) {
+        if (mayHaveApplied > 1 && result instanceof Invalid invalid && isAboutThisAttemptOnly(invalid)) {
             return new Unknown(IN_DOUBT + invalid.message());
         }
         return result;
@@ -287,7 +288,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     private AppendResult answerFor(int member) {
         AppendResult result = settled[member];
         if (result != null) return result;
-        if (beyondHead != null && mayHaveApplied == 0) return beyondHead;
+        if (objection != null && mayHaveApplied == 0) return objection;
         Refused why = carrier == null ? setback : carrier.setback;
         return mayHaveApplied > 0 || (carrier != null && carrier.mayHaveApplied > 0) ? new Unknown(why.reason()) : why;
     }

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An ordered append is sent again when its predecessor proves Invalid, so two copies of it can be out at once. */
 class BeyondHeadTest {
@@ -36,6 +38,28 @@ class BeyondHeadTest {
         assertThat(answerAfter(2, BEYOND_HEAD, BEYOND_HEAD)).isEqualTo(BEYOND_HEAD);
         assertThat(answerAfter(2, BEYOND_HEAD, BUSY)).isEqualTo(BEYOND_HEAD);
         assertThat(answerAfter(3, BEYOND_HEAD, BUSY, BEYOND_HEAD)).isEqualTo(BEYOND_HEAD);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORBIDDEN", "UNAUTHENTICATED", "OTHER_HISTORY"})
+    void soItIsForEveryOtherObjectionToOneCopy(Invalid.Kind kind) {
+        var objection = new Invalid(kind, "", "no");
+
+        assertThat(answerAfter(2, objection, objection)).isEqualTo(objection);
+        assertThat(answerAfter(3, objection, BUSY, BEYOND_HEAD)).isEqualTo(objection);
+        assertThat(answerAfter(2, objection)).isInstanceOf(Unknown.class);
+    }
+
+    @Test
+    void itStopsWaitingOnceACopyIsLost() {
+        var answer = new AppendCall.OnlyAnswer();
+        onTheLoop(() -> {
+            AppendCall call = sent(2, answer);
+            call.settle(new Answer.ToAnyCall(BEYOND_HEAD), 2);
+            call.onAttemptLost();
+        });
+
+        assertThat(answer).isCompletedWithValueMatching(Unknown.class::isInstance);
     }
 
     @Test
