@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +48,8 @@ class UnfitLeaderTest {
     private final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
     private final ClaimedPorts ports = new ClaimedPorts();
     private final List<CompletableFuture<byte[]>> lostQuestions = new CopyOnWriteArrayList<>();
+    private volatile long answerMillis;
+    private volatile int mostPassingBytes = 8000;
     private int sales;
 
     @BeforeEach
@@ -151,6 +155,21 @@ class UnfitLeaderTest {
         });
     }
 
+    /** Expected to fail. */
+    @Test
+    void alsoIfOnlyQuestionsThatAreLargerThanAProbeAreLost() throws ReflectiveOperationException {
+        mostPassingBytes = 20_000;
+        KestrelNode sick = leader();
+        for (KestrelNode follower : nodes) {
+            if (!follower.equals(sick)) loseLargeQuestionsTo(follower);
+        }
+        Group large = Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[30_000]))));
+
+        sick.store().append(large, Caller.within(2, Duration.ofSeconds(3))).join();
+
+        assumeFalse(leader().equals(sick), "expected failure: a leader stays whose links lose only very large packets");
+    }
+
     /** One that is lost would hold them up. */
     @Test
     void smallAppendsBringNoLargeProbe() throws ReflectiveOperationException {
@@ -160,6 +179,14 @@ class UnfitLeaderTest {
             sellThrough(leader());
             LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
         }
+        answerMillis = 200;
+        KestrelNode leader = leader();
+        List<CompletableFuture<List<AppendResult>>> crowd = new ArrayList<>();
+        for (int buyer = 0; buyer < 10; buyer++) {
+            Group small = Group.of(Append.of(Event.of("Seen").withData(Data.wrap(new byte[200]))));
+            crowd.add(leader.store().append(small, Caller.within(buyer, Duration.ofSeconds(3))));
+        }
+        crowd.forEach(CompletableFuture::join);
 
         assertThat(lostQuestions).isEmpty();
     }
@@ -174,12 +201,15 @@ class UnfitLeaderTest {
         ((PeerNetwork) held)
                 .serve(
                         PeerServices.CONFIRM_FINDINGS,
-                        bytes -> bytes.length > 8000
+                        bytes -> bytes.length > mostPassingBytes
                                 ? lost()
-                                : CompletableFuture.completedFuture(
-                                        Opinion.encode(ConfirmRequest.decode(bytes).parts().stream()
-                                                .<Opinion>map(_ -> Opinion.None.UNABLE)
-                                                .toList())));
+                                : new CompletableFuture<byte[]>()
+                                        .completeOnTimeout(
+                                                Opinion.encode(ConfirmRequest.decode(bytes).parts().stream()
+                                                        .<Opinion>map(_ -> Opinion.None.UNABLE)
+                                                        .toList()),
+                                                answerMillis,
+                                                TimeUnit.MILLISECONDS));
     }
 
     private CompletableFuture<byte[]> lost() {

@@ -18,7 +18,7 @@ import java.util.List;
  */
 public record ConfirmRequest(boolean isQuick, long position, long timestampMillis, List<Part> parts) {
     /** More than a jumbo frame. */
-    static final int PROBE_BYTES = 10_000;
+    private static final int MOST_PROBE_BYTES = 10_000;
 
     private static final long POSITION_OF_A_PROBE = -1;
     private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
@@ -27,8 +27,10 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
     public record Part(long client, long nanosLeft, long asOf, boolean isLone, ByteBuffer body) {}
 
     /** Asks for a sign of life. It is padded, so that it fails where only small packets pass. */
-    static byte[] largeProbe() {
-        return Arrays.copyOf(new ConfirmRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode(), PROBE_BYTES);
+    static byte[] largeProbe(int bytes) {
+        return Arrays.copyOf(
+                new ConfirmRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode(),
+                Math.min(bytes, MOST_PROBE_BYTES));
     }
 
     byte[] encode() {

@@ -20,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Another voter, as the leader asks it. It belongs to the thread of {@link CrossCheck}. */
 final class Confirmer {
+    /** It fills a usual packet. */
+    static final int LEAST_LARGE_BYTES = 1500;
+
     private static final int FIRST_PROTOCOL = 5;
     private static final int BUNDLE_BYTES = 64 << 10;
 
@@ -115,7 +118,7 @@ final class Confirmer {
                 (opinions, failure) -> {
                     addUnanswered(kind, -bytes);
                     if (failure == null) failedItsProbe = false;
-                    if (failure == null && bytes >= ConfirmRequest.PROBE_BYTES) owesALargeAnswer = false;
+                    if (failure == null && bytes >= LEAST_LARGE_BYTES) owesALargeAnswer = false;
                     for (int i = 0; i < questions.size(); i++)
                         listener.onOpinion(
                                 questions.get(i), this, failure == null ? opinions.get(i) : Opinion.None.BUSY);
@@ -179,12 +182,15 @@ final class Confirmer {
     }
 
     /** Its failure is no silence, since small questions may still pass. */
-    void probeWithALargeCall(long nowNanos) {
+    void probeWithALargeCall(int bytes, long nowNanos) {
         if (hasALargeProbe || nowNanos - probedLargeNanos < BETWEEN_PROBES_NANOS || isOfEarlierRelease()) return;
         hasALargeProbe = true;
         owesALargeAnswer = true;
         var _ = network.call(
-                        member.peerAddress(), PeerServices.CONFIRM_FINDINGS, ConfirmRequest.largeProbe(), PROBE_TIMEOUT)
+                        member.peerAddress(),
+                        PeerServices.CONFIRM_FINDINGS,
+                        ConfirmRequest.largeProbe(bytes),
+                        PROBE_TIMEOUT)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             hasALargeProbe = false;
@@ -194,7 +200,7 @@ final class Confirmer {
                         ownThread);
     }
 
-    /** Whether it has answered no call of that size since the last such probe. */
+    /** Whether it has answered no large call since the last such probe. */
     boolean owesALargeAnswer() {
         return owesALargeAnswer && !isOfEarlierRelease();
     }

@@ -38,10 +38,8 @@ public final class CrossCheck implements AutoCloseable {
     /** Now and then all are asked, so that the nearest comes to be preferred. */
     private static final long BETWEEN_RACES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Questions that may fill a packet, and have waited this long, bring large probes. Their callers may not wait until they are overdue. */
+    /** A large question that has waited this long brings probes no larger than itself. Its caller may not wait until it is overdue. */
     private static final long UNTIL_PROBES_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-    private static final int LEAST_LARGE_BYTES = 1000;
 
     /** Longer than a leader may stall. They must end, since one that is lost holds up the small questions behind it. */
     private static final long PROBES_GO_ON_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -67,6 +65,7 @@ public final class CrossCheck implements AutoCloseable {
     private String preferred = "";
     private long racedNanos = System.nanoTime();
     private long largeOnesWaitedNanos = System.nanoTime() - PROBES_GO_ON_NANOS;
+    private int probeBytes;
     private boolean isSweepDue;
     private volatile boolean reachesNobody;
     private volatile long wentAloneNanos = System.nanoTime() - REMEMBERED_NANOS;
@@ -206,11 +205,17 @@ public final class CrossCheck implements AutoCloseable {
                 askAll(question, nowNanos);
         }
         open.removeIf(question -> question.confirmed.isDone());
-        boolean largeOnesWait = !open.isEmpty()
-                && nowNanos - open.getFirst().openedNanos > UNTIL_PROBES_NANOS
-                && open.stream().mapToLong(OpenQuestion::bytes).sum() >= LEAST_LARGE_BYTES;
-        if (largeOnesWait) largeOnesWaitedNanos = nowNanos;
-        if (largeOnesWait || reachesNobody) voters.forEach(voter -> voter.probeWithALargeCall(nowNanos));
+        int largestBytes = open.stream()
+                .filter(question -> nowNanos - question.openedNanos > UNTIL_PROBES_NANOS)
+                .mapToInt(OpenQuestion::bytes)
+                .max()
+                .orElse(0);
+        boolean largeOnesWait = largestBytes >= Confirmer.LEAST_LARGE_BYTES;
+        if (largeOnesWait) {
+            largeOnesWaitedNanos = nowNanos;
+            probeBytes = largestBytes;
+        }
+        if (largeOnesWait || reachesNobody) voters.forEach(voter -> voter.probeWithALargeCall(probeBytes, nowNanos));
     }
 
     private void askAll(OpenQuestion question, long nowNanos) {
