@@ -146,6 +146,8 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [The previous release restores its own backup of a cluster of format 5](bugs/previous-release-restores-its-own-backup-of-format-5.md)
 - [A parent with a replica's certificate hid a restore from its child](bugs/replica-certificate-hides-a-restore.md)
 - [Salvage took a half-promoted folder for an empty one](bugs/salvage-of-a-half-promoted-folder.md)
+- [A node of the training outlived its trainer](bugs/a-training-node-outlives-its-trainer.md)
+- [A leader stayed although no large append could be confirmed](bugs/leader-stays-whose-large-questions-hang.md)
 
 ## From `2f8ca06c` to `d09e3105`
 

@@ -42,3 +42,17 @@ Those three slow runs were not traced. `09f2c459` adds the checks of the index's
 
 All fixes together cost 10.5% more cores at the median, and 22% more allocation. The cost is that of the two builds before, so the new checks do not show in it. The run with 314 ms was not
 traced. Its host was busy, but a busier one gave `d09e3105` 45 ms.
+
+`cf911f7f` adds the checks of single fields, and a limit of their own for a Java client's reads:
+
+| Build | Seed | Cores for 100,000 a second | Worst p99, ms | Bystanders' p99 | Their median | Subscribers' p99 | Floor |
+|---|---|---|---|---|---|---|---|
+| `d09e3105` | 410128166 | 17.7 | 40.1 | 19.1 | 7.4 | 30.3 | 4.80 |
+| `cf911f7f` | 1781973331 | 19.0 | 107 | 28.5 | 10.4 | 20.3 | 4.35 |
+| `d09e3105` | 25560421 | 17.0 | 32.7 | 15.4 | 6.6 | 14.7 | 4.07 |
+| `cf911f7f` | 1222251095 | 19.0 | 83.0 | 32.6 | 10.1 | 20.6 | 3.91 |
+| `d09e3105` | 2031021608 | 17.2 | 25.6 | 14.4 | 6.7 | 12.9 | 3.42 |
+| `cf911f7f` | 579923484 | 19.1 | 131 | 53.6 | 11.0 | 33.9 | 4.15 |
+
+At the median, all fixes together cost 10% more cores, 21% more allocation, half as much again for a bystander, and three times the worst p99. The new build also waited longer for the host,
+56 s against 12 at the median. Nothing was traced or tuned.

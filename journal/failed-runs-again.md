@@ -34,6 +34,31 @@ These are runs of `torture`, on eight cores.
 
 The second run overwrote the first one's evidence, so the first was played again to see why reads fail, and broke the same promise. Nearly all were "the cluster is overloaded, so the call was not sent". Eight
 shared cores do not carry that rate, and the client sheds reads together with appends. `acd71a77` did so too, in a run that was ended by hand. It got more reads through, but on a less busy machine,
-so it is not known whether ordering blocking appends has made this worse. It is open.
+so it is not known whether ordering blocking appends has made this worse. Reads have since got
+[a limit of their own](bugs/overloading-appends-refuse-reads.md).
 
-**Not repeated:** `v7` with seed 90139103, S3 with its four other seeds, H1x3, L2x3, F14x3, X1x5, U1x3 with seed 46291, U2x5, F1x5, XRx3, XFx5, D3x3, the peak run 410803, and the hour on five voters.
+## On `cf911f7f`
+
+`torture --edition v7` with all its faults, once for each seed. The machine's load was 40 to 130.
+
+| Options | Seed | Cores | Verdict |
+|---|--:|--:|---|
+| `--replicas 2 --minutes 2` | 288602644 | 8 | Passed |
+| None | 90139103 | 14 | Passed |
+| `--replicas 2 --minutes 2` | 119840875, new | 14 | Passed |
+| The same | 7572957, new | 14 | Passed |
+| The same | 329422560, new | 14 | Passed |
+
+## The hour on five voters
+
+L1x5 ran on `eea36ca2`, with seed 75617, on eight cores of its own that were 90% busy. It was played to its end: 3,708 s of faults, 554 power cuts, 361 terms and 1,505,982 calls.
+All seven logs were the same, with 451,636 events. No answer was wrong or late, and nothing acknowledged was lost. An operator had to vouch beside an empty disk 21 times, as
+the guarantees allow. The longest pause was 40 s, and the check found none of over two seconds beside a healthy majority.
+
+**It failed,** with 14,976 times `P22 never settled`. The load leaves some Unknown appends alone until its end, and then has 60 s and 16 senders to settle them. It got through about 120 a second,
+newest first. The two that I looked up had never been sent again. L2 has `--most-in-doubt` for this, and L1 has not. So this shows no append that the cluster would not settle, and it
+does not show that it would have. Why a resend took over 100 ms was not traced; a full run of CI shared the disk. The schedule is unchanged, and the run was not repeated.
+
+## Not repeated
+
+S3 with its four other seeds, H1x3, L2x3, F14x3, X1x5, U1x3 with seed 46291, U2x5, F1x5, XRx3, XFx5, D3x3 and the peak run 410803.

@@ -141,6 +141,7 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | Two commits after it | Beside other work | **Failed:** a test of the client did not compile for Java 17 |
 | `eea36ca2` | Beside other work | Not finished. **Failed** `RejoinTest` |
 | `eea36ca2` | CI's | **Failed** `RejoinTest` and `NewHistoryTest`: [a rival named an old predecessor](bugs/convoy-rival-names-an-old-predecessor.md) |
+| `024a41bc` | 24 cores, beside other work | **Failed** `ChargedMemoryTest`, in 29 minutes: [a charge was too low](bugs/charges-below-the-live-heap.md#a-deeper-stack) |
 
 Of `6591d2ad`'s five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
 `ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).

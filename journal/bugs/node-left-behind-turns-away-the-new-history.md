@@ -18,4 +18,4 @@ both seen to fail.
 
 **Cost.** A caller at the wrong cluster learns of it only once that has a leader.
 
-**Left,** by reading. A node that was paused through the whole vouch believes in its old leader until its timer fires, and may answer 422 in that moment.
+**Left,** and seen once by an independent check of the fix. It has no test. A node that was paused through the whole vouch believes in its old leader until its timer fires, and may answer 422 in that moment.
