@@ -49,3 +49,6 @@ restore from a backup, a promotion with no archive, and a replica that ran but r
 
 **Left.** A restore and a second loss within one day, and a copy of the folder that does not keep files' times. A shorter limit would refuse ordinary
 promotions, and teach operators to give `--revive` every time, which also waives the checks that are certain.
+
+An independent check of this fix found that a voter with no leader can pass for a current parent for some seconds, which renewed that time. Now only a parent
+that names a leader renews it, or removes `superseded`. `ReplicaFileTest` was seen to fail without that condition.

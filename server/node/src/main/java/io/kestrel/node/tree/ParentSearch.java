@@ -128,10 +128,9 @@ final class ParentSearch implements AutoCloseable {
         if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
             superseded = null;
-            file.supersededMark().remove();
             behindArchive = null;
             remember(clusterView, null);
-            file.onFollowing();
+            file.onFollowing(clusterView.leader());
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);

@@ -225,8 +225,11 @@ public final class ReplicaFile {
                 config.peer().cluster(), config.id(), history, addresses, learnt == null ? lineage() : learnt));
     }
 
-    /** Lets a promotion see for how long this replica has had no news. Only a refusal hangs on it, so it is never synced. */
-    synchronized void onFollowing() {
+    /** Tells a promotion that this history lived just now. Only a refusal hangs on that time, so it is never synced. */
+    synchronized void onFollowing(@Nullable Member leader) {
+        // For some seconds a voter with no leader can pass for a current parent.
+        if (leader == null) return;
+        supersededMark().remove();
         if (content == null || System.nanoTime() - renewAtNanos < 0) return;
         renewAtNanos = System.nanoTime() + BETWEEN_RENEWALS.toNanos();
         try {

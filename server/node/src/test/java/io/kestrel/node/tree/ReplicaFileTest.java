@@ -14,13 +14,38 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaFileTest {
+    @Test
+    void onlyAParentWithALeaderShowsThatItsHistoryLives(@TempDir Path data) throws IOException {
+        var self = new Member("r2", "127.0.0.1:2", "", "", false);
+        var voter = new Member("n1", "127.0.0.1:1", "", "", true);
+        UUID own = UUID.randomUUID();
+        ReplicaFile file = ReplicaFile.inspect(
+                NodeConfig.of(PeerOptions.of("test", self, self.peerAddress()), ConsensusOptions.of(data, Map.of())));
+        file.remember(own, List.of(voter), null);
+        file.supersededMark().set();
+        Files.setLastModifiedTime(data.resolve(ReplicaRecord.NAME), FileTime.from(Instant.EPOCH));
+
+        file.onFollowing(null);
+
+        assertThat(ReplicaRecord.lastFollowedIn(data)).isEqualTo(Instant.EPOCH);
+        assertThat(file.supersededMark().exists()).isTrue();
+
+        file.onFollowing(voter);
+
+        assertThat(ReplicaRecord.lastFollowedIn(data)).isAfter(Instant.EPOCH);
+        assertThat(file.supersededMark().exists()).isFalse();
+    }
+
     @Test
     void aReadReplicaDoesNotStartOnAFolderThatARestoreWroteTo(@TempDir Path folder) throws IOException {
         NodeConfig config = replicaIn(folder);
