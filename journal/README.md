@@ -156,6 +156,7 @@ decides nothing, and is true only of the builds that it names.
 | [bugs](bugs.md) | Every fixed bug, and the test that keeps it away | Kept up to date |
 | [admissions-and-contradictions](admissions-and-contradictions.md) | A verdict on each exception that the documents admitted, and each place where two disagreed | Record |
 | [failed-runs-again](failed-runs-again.md) | Fault runs that had failed, repeated with their own seeds | Record of runs |
+| [known-bugs-again](known-bugs-again.md) | The script of every known bug, on the latest builds | Record of runs |
 | [check-at-the-peak](check-at-the-peak.md) | The independent check at the full rate on five voters in three zones, through kills, partitions and power loss | Record of runs |
 | [check-after-the-intermittent-failures](check-after-the-intermittent-failures.md) | Every run of the latest independent check | Record of runs |
 | [check-of-the-checkout](check-of-the-checkout.md) | Every run of the check before it, with the checkout, consumers, scopes and promotion | Record of runs |

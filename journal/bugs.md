@@ -148,6 +148,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [Salvage took a half-promoted folder for an empty one](bugs/salvage-of-a-half-promoted-folder.md)
 - [A node of the training outlived its trainer](bugs/a-training-node-outlives-its-trainer.md)
 - [A leader stayed although no large append could be confirmed](bugs/leader-stays-whose-large-questions-hang.md)
+- [Two costs of the second voter's check, on bad links (open)](bugs/questions-on-narrow-links.md)
 
 ## From `2f8ca06c` to `d09e3105`
 

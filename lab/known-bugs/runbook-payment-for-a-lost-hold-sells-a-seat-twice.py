@@ -73,7 +73,7 @@ node = replicas[0]
 status, held = send(node, "SeatHeld", seat, "fan:bo")
 require(status == (412 if CONTROL else 200), f"Bo's hold got {status} {held}")
 if status == 200:
-    commit(node, "SeatPaid", seat, "fan:bo", condition=[{"query": {"items": [{"tags": [seat]}]}, "after": held["last"]}])
+    commit(node, "SeatPaid", seat, "fan:bo", condition=[{"query": {"items": [{"tags": [seat]}]}, "tolerate": 1}])
 for number in range(3):
     commit(node, "SeatSold", f"seat:gig/C{number}", f"fan:c{number}")
 
