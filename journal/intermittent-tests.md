@@ -128,6 +128,11 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | `torture` with no bug, rate 100 | Passed with a faulty bucket and `failed_hand_over` (seed 587656565), and in `v7` with `follower_lags` (120460897) |
 | `BenchCommandTest`'s fleet | Passed once |
 
+## Outside the full runs
+
+`FollowUpsTest.undoingAStepBackReleasesNoHoldEarly` failed once on busy cores, of [a bug](bugs/drifted-or-corrected-clocks-release-holds.md). `ShortTortureTest.consumersKeepTheirPromises…` broke
+`ANSWERED_IN_TIME` once, on cores that four builds shared, while nodes' threads waited 4.7 s for one. That was not traced further.
+
 ## Full runs of CI
 
 | Commit | Machine | Outcome |
@@ -142,6 +147,7 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | `eea36ca2` | Beside other work | Not finished. **Failed** `RejoinTest` |
 | `eea36ca2` | CI's | **Failed** `RejoinTest` and `NewHistoryTest`: [a rival named an old predecessor](bugs/convoy-rival-names-an-old-predecessor.md) |
 | `024a41bc` | 24 cores, beside other work | **Failed** `ChargedMemoryTest`, in 29 minutes: [a charge was too low](bugs/charges-below-the-live-heap.md#a-deeper-stack) |
+| `001e14f2` | Beside a few reproductions | Passed, in 20 minutes |
 
 Of `6591d2ad`'s five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
 `ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).
