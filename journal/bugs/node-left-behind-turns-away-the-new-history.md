@@ -18,4 +18,14 @@ both seen to fail.
 
 **Cost.** A caller at the wrong cluster learns of it only once that has a leader.
 
-**Left,** and seen once by an independent check of the fix. It has no test. A node that was paused through the whole vouch believes in its old leader until its timer fires, and may answer 422 in that moment.
+## After a pause
+
+An independent check of the fix saw a voter answer 422 just after it woke from a pause that spanned the vouch. Its election timer leaves a pause out, so it still had its
+old leader. Timing the leader by the real clock would not do, since heartbeats from before the vouch wait in its sockets.
+
+`PauseWatch` notices that the process stood still for over a second, also before its own thread has run again. Until a fresh head that was asked for afterwards
+has come, the node answers as one with no leader. That covers read replicas too.
+
+On real processes, 28 of 40 reads that waited for a paused voter got 422 before, and none after.
+`HttpAppendTest.soDoesOneThatHasJustWokenAndStillBelievesInItsLeader` was seen to fail, and `PauseWatchTest` has the timing. It costs one question to the leader after each
+pause, and a caller at the wrong cluster gets 503 for that long. A suspended machine whose monotonic clock stands still shows no pause.

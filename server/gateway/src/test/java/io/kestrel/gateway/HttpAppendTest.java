@@ -158,6 +158,17 @@ class HttpAppendTest extends HttpAppendFixture {
     }
 
     @Test
+    void soDoesOneThatHasJustWokenAndStillBelievesInItsLeader() {
+        store.hasJustWoken = true;
+
+        Answer answer = send(request("/v1/append")
+                .header("Kestrel-History", UUID.randomUUID().toString())
+                .POST(HttpRequest.BodyPublishers.ofString("{}")));
+
+        assertThat(answer.status()).isEqualTo(503);
+    }
+
+    @Test
     void wrongRoutesMethodsAndParametersAreExplainedInJson() {
         assertThat(get("/v2/append").status()).isEqualTo(404);
         assertThat(get("/v1/append").response().headers().firstValue("Allow")).contains("POST");

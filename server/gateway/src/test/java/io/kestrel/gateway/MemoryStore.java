@@ -109,6 +109,7 @@ public final class MemoryStore implements EventStore, Administration {
     final AtomicInteger stalledThreads = new AtomicInteger();
     volatile Member leader = SELF;
     volatile boolean hasLeader = true;
+    volatile boolean hasJustWoken;
     volatile @Nullable AppendResult forcedAnswer;
     volatile @Nullable Matches forcedPage;
     volatile int failAfterPages = Integer.MAX_VALUE;
@@ -330,6 +331,11 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public @Nullable Member leader() {
         return hasLeader ? leader : null;
+    }
+
+    @Override
+    public boolean hasJustWoken() {
+        return hasJustWoken;
     }
 
     @Override

@@ -142,6 +142,11 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
     }
 
     @Override
+    public boolean hasJustWoken() {
+        return current.get().hasJustWoken();
+    }
+
+    @Override
     public List<Member> members() {
         return current.get().members();
     }

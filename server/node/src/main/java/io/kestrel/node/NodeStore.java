@@ -168,6 +168,11 @@ record NodeStore(
     }
 
     @Override
+    public boolean hasJustWoken() {
+        return report.serving().hasJustWoken();
+    }
+
+    @Override
     public List<Member> members() {
         return consensus.members();
     }

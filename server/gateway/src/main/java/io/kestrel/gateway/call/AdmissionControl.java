@@ -252,9 +252,9 @@ public final class AdmissionControl {
             throw new UnavailableException(
                     "this node is not ready, and its history is " + history + ", not " + pinned, RETRY_AFTER);
         // So may one that a vouch has left behind, which stays ready. A leader counts only if it is of that same
-        // history.
+        // history, and has been heard since any pause.
         if (Ancestor.named(pinned, store.ancestors()).isEmpty()
-                && (store.leader() == null || !history.equals(store.history())))
+                && (store.leader() == null || store.hasJustWoken() || !history.equals(store.history())))
             throw new UnavailableException(
                     "this node has no leader, and its history is " + history + ", not " + pinned, RETRY_AFTER);
         throw new InvalidRequestException(new AppendResult.Invalid(

@@ -113,6 +113,9 @@ public interface EventStore {
     @Nullable
     Member leader();
 
+    /** Whether this node was paused, and has yet to hear that it is still in step with its cluster. */
+    boolean hasJustWoken();
+
     /** The voters, without the cost of the rest of {@link #status}. */
     List<Member> members();
 }

@@ -37,11 +37,13 @@ public final class ServingWatch implements AutoCloseable {
     private static final long LEADERLESS_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final Duration TO_REACH_THE_HEAD = Duration.ofMillis(250);
+    private static final Duration TO_HEAR_OF_A_LEADER = Duration.ofSeconds(2);
 
     private final LocalState state;
     private final Consensus consensus;
     private final ReadIndex readIndex;
     private final Loop loop;
+    private final PauseWatch pauses;
     private final StallTimer reading = new StallTimer();
     private final StallTimer flushing = new StallTimer();
     private final StallTimer leaderless = new StallTimer();
@@ -54,6 +56,7 @@ public final class ServingWatch implements AutoCloseable {
         this.state = state;
         this.consensus = consensus;
         this.readIndex = readIndex;
+        pauses = new PauseWatch(System::nanoTime, () -> readIndex.get(Caller.within(0, TO_HEAR_OF_A_LEADER)));
         loop = new Loop("serving-watch", this::turn, onFatal);
     }
 
@@ -66,7 +69,13 @@ public final class ServingWatch implements AutoCloseable {
         return isCutOff;
     }
 
+    /** Whether the process was paused, and no leader has confirmed its head since. */
+    public boolean hasJustWoken() {
+        return pauses.hasJustWoken();
+    }
+
     private long turn() {
+        pauses.tick();
         awakeNanos += TURN_NANOS;
         isCutOff = leaderless.stalledNanos(consensus.leader() == null, 0, awakeNanos) >= LEADERLESS_NANOS;
 
