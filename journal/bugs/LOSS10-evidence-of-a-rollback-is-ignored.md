@@ -71,6 +71,13 @@ voters had rebooted in turn. `CutSuffixesTest.orIfThatLeaderRanThePreviousReleas
 default `--rollback-tolerance` the old disks need no vote of this node, so its log is that of a plain power cut which it
 returned late from. `norDoesAnElectionWithoutItWhereNoOldDiskIsExpected` requires silence there. Both keep the copy.
 
+For the second, the alarm was tried for any leader with unproven electors, with or without this node. Then
+`RightDiskTest.alsoIfTheToleranceIsSoLowThatTheOthersNeededNoVoteOfIts` passes, and the test of silence fails. No rule can
+pass both: the right disk has an end that it does not know to be committed, the others lack it, and all have rebooted,
+whether that end was rolled back or never arrived. A synced mark on the leader does not help a follower's disk. Only a
+second round for each commit would. The try was not kept, since it reports a loss after a plain power cut under load to
+operators who keep their word that no disk goes back. So that test is expected to fail.
+
 ## What is left
 
 - If a majority went back unnoticed and took appends, both forks have one history id. No node knew of the fork when it

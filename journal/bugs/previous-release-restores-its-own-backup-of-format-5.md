@@ -11,6 +11,8 @@ positions, so the consumer delivered nothing. No event was lost.
 
 - The node refuses batches to a caller that names no format. A job that was not upgraded would then take no more backups, from a moment that nobody chose.
   Its copies are whole, and this release restores them. That is worse than a way back which the guide already rules out.
-- The move to format 5 writes a record at which an old node stops. The old `backup` and export would have to pass over it, which nobody has checked.
+- The move to format 5 writes a record at which an old node stops. By its source, the old `backup` would pass over it, but so would the old `restore`:
+  neither decodes control records. That command would still succeed, and the node would then take the record for a malformed batch. The old export does decode them, and would
+  break off. What both old commands check is a batch's format number, and a higher one stops the `backup` too, as in the first option.
 
 **Test.** `RestoreDefaultsTest.alsoIfItTookTheBackupItself` is the expected failure. It also requires that this release restores the copy.

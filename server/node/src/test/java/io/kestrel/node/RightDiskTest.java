@@ -79,6 +79,8 @@ class RightDiskTest {
     private final Map<String, Path> snapshots = new HashMap<>();
     private final Map<String, Path> rightDisks = new HashMap<>();
 
+    private boolean expectsNoOldDisk;
+
     @TempDir
     Path root;
 
@@ -92,10 +94,14 @@ class RightDiskTest {
         nodes = new WholeNodes(
                 root,
                 config -> config.withArchive(archiving.contains(config.id()) ? archive : null)
-                        .withConsensus(
+                        .withConsensus(tolerating(
                                 elsewhere.contains(config.id())
                                         ? config.consensus().withSeals(noSeals)
-                                        : config.consensus()));
+                                        : config.consensus())));
+    }
+
+    private ConsensusOptions tolerating(ConsensusOptions usual) {
+        return expectsNoOldDisk ? usual.withRollbackTolerance(0) : usual;
     }
 
     @AfterEach
@@ -274,6 +280,27 @@ class RightDiskTest {
 
         await(() -> raisesTheAlarm("n1"));
         assertACopyHoldsEverySale(CutName.State.LOST);
+    }
+
+    /** Expected to fail: every disk is as it would be had the sales been in flight at a power cut, from which n1 returns late. */
+    @Test
+    void alsoIfTheToleranceIsSoLowThatTheOthersNeededNoVoteOfIts() throws IOException {
+        expectsNoOldDisk = true;
+        sellAndRollBack(Later.WRONG_DISKS);
+        setCheckpointBack("n1");
+        Files.delete(rightDisk("n1").resolve("log/synced"));
+        SealDirectory.usual().removeSealsOf(rightDisk("n1"));
+        WRONG.forEach(nodes::start);
+        nodes.sellThrough("n2", "seat:B1");
+
+        assertThat(givesWayOnItsRightDisk("n1")).isTrue();
+
+        await(() -> nodes.status("n1").details().get("cutSuffixes") instanceof Map<?, ?> copies
+                && Long.valueOf(0).equals(copies.get("unchecked"))
+                && copies.values().stream().anyMatch(count -> !count.equals(0L)));
+        boolean isAlarmed = raisesTheAlarm("n1");
+        assertACopyHoldsEverySale(isAlarmed ? CutName.State.LOST : CutName.State.KEPT);
+        assumeTrue(isAlarmed, "expected failure: under a lowered tolerance, a right disk gives way with no alarm");
     }
 
     /** Expected to fail: every disk is as it would be after a power cut. */
