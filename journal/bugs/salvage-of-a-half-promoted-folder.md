@@ -10,3 +10,9 @@
 since it only reads. `promote` does.
 
 **Test.** `SalvageTest.soDoesOneWhosePromotionWasKilledAsItReplacedTheLog`, seen to fail.
+
+## The same in `verify --data`
+
+It said to start the node, which would repair itself. No node starts on such a folder, and no voter exists to repair it. It now says to run `promote` again, or
+to fill the folder again if a restore or import made it. A replica's folder whose promotion has begun is no longer sound, whatever its log holds.
+`SalvageTest.verifySaysToFinishThatPromotion` was seen to fail.

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
@@ -154,6 +156,30 @@ class SalvageTest extends RealProcessTest {
             assertThat(run.err()).contains("kestrel promote");
             assertThat(run.out()).doesNotContain("\"moreEvents\":false");
         }
+    }
+
+    /** No node starts on it, and no voter has what it may lack. */
+    @Test
+    void verifySaysToFinishThatPromotion() throws IOException {
+        Path folder = folderOfSales(3);
+        new RestoreMark(folder).begin();
+        assertThat(adviceOn(folder)).contains("fill it again").doesNotContain("repairs itself");
+
+        new CheckedFile(folder.resolve("replica"), 1).write(new byte[8]);
+        assertThat(adviceOn(folder)).contains("kestrel promote").doesNotContain("repairs itself");
+
+        Path aside = Files.move(folder.resolve("log"), dir.resolve("aside"));
+        Files.move(aside, Files.createDirectory(folder.resolve("log")).resolve("promotion-moving"));
+        assertThat(adviceOn(folder)).contains("kestrel promote").doesNotContain("repairs itself");
+
+        Files.move(folder.resolve("replica"), folder.resolve(RestoreMark.PROMOTED_REPLICA));
+        assertThat(adviceOn(folder)).contains("kestrel promote").doesNotContain("repairs itself");
+    }
+
+    private static String adviceOn(Path folder) {
+        return CommandRun.of("verify", "--data", folder.toString())
+                .endedWith(ExitCode.FAILED)
+                .out();
     }
 
     /** A node would take the damage for an unfinished write, and end its log there. */

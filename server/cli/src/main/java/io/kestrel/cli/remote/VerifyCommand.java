@@ -86,7 +86,7 @@ public final class VerifyCommand implements Callable<Integer> {
                                         head.hash())
                         + lines("problem", check.problems())
                         + lines("note", check.notes())
-                        + (sound ? "" : "\nStart the node with the other voters running, and it repairs itself."),
+                        + (sound ? "" : "\n" + check.remedy()),
                 () -> json(Map.of(
                         "folder",
                         named.toString(),

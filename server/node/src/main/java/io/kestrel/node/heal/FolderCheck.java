@@ -1,6 +1,8 @@
 package io.kestrel.node.heal;
 
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.MissingParts;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.index.ClosedIndexCheck;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
@@ -19,8 +21,10 @@ import java.util.function.LongConsumer;
 /**
  * The result of reading a stopped node's whole data folder. Nothing is changed, and no other node is asked, so a log
  * that is intact but not the cluster's passes.
+ *
+ * @param remedy what to do if there are problems
  */
-public record FolderCheck(int segments, Fingerprint last, List<String> problems, List<String> notes) {
+public record FolderCheck(int segments, Fingerprint last, List<String> problems, List<String> notes, String remedy) {
     private static final List<String> CHECKED_FILES = List.of(
             "identity",
             "vote",
@@ -69,10 +73,20 @@ public record FolderCheck(int segments, Fingerprint last, List<String> problems,
         if (SightingNote.read(sighting) instanceof String noted && !SightingNote.isIntact(noted))
             problems.add(sighting + " is damaged");
         if (!Files.exists(folder.resolve("replica"))) problems.addAll(MissingParts.of(folder, log.last()));
+        else if (new RestoreMark(folder).exists()) problems.add(folder + ": its promotion did not finish");
         problems.addAll(index.problems());
         if (index.isAheadOf(log.last().chain()))
             problems.add(folder.resolve("index") + " holds events beyond the end of the log");
-        return new FolderCheck(log.segments(), log.last(), List.copyOf(problems), log.notes());
+        return new FolderCheck(log.segments(), log.last(), List.copyOf(problems), log.notes(), remedyFor(folder));
+    }
+
+    /** Until a cluster is founded on a filled folder, no voter can repair it. */
+    private static String remedyFor(Path folder) {
+        if (!new RestoreMark(folder).exists() || DataFolder.mayHaveHistory(folder))
+            return "Start the node with the other voters running, and it repairs itself.";
+        return Files.exists(folder.resolve("replica")) || Files.exists(folder.resolve(RestoreMark.PROMOTED_REPLICA))
+                ? "Keep this folder, and run 'kestrel promote' on it again."
+                : "Move this folder elsewhere, and fill it again.";
     }
 
     private static boolean isInUse(Path lock) throws IOException {
