@@ -105,11 +105,9 @@ public final class AotCache {
     public static void makeIfMissing() {
         if (places().isEmpty() || find().isPresent() || !canTrainBeside(0)) return;
         try {
-            Process training = new ProcessBuilder(trainingCommand())
+            Process training = Reaper.start(new ProcessBuilder(trainingCommand())
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
-            Reaper.watch(training);
+                    .redirectError(ProcessBuilder.Redirect.INHERIT));
             training.onExit().join();
         } catch (IOException e) {
             System.err.println(

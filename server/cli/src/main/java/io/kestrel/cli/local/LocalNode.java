@@ -244,12 +244,12 @@ public final class LocalNode {
             logStartBytes = Files.exists(logFile) ? Files.size(logFile) : 0;
             ProcessBuilder builder = new ProcessBuilder(command)
                     .directory(cluster.inheritsSettings() ? null : logDir.toFile())
-                    .redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
             if (!cluster.inheritsSettings()) InheritedSettings.removeFrom(builder);
-            Process started = builder.start();
-            if (!cluster.detached()) Reaper.watch(started);
+            Process started = cluster.detached()
+                    ? builder.redirectInput(new File("/dev/null")).start()
+                    : Reaper.start(builder);
             endedOnPurpose = false;
             paused = false;
             process = started;

@@ -64,10 +64,9 @@ final class BackgroundTraining {
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().keySet().retainAll(INHERITED);
         LOG.info("Making the ahead-of-time cache, at the lowest priority.");
-        Process training = builder.start();
+        Process training = Reaper.start(builder);
         CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS)
                 .execute(training.toHandle()::destroyForcibly);
-        Reaper.watch(training);
         List<String> output = new String(training.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
                 .lines()
                 .toList();

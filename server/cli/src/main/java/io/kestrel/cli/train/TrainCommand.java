@@ -144,11 +144,8 @@ public final class TrainCommand implements Runnable {
         List<String> command = new ArrayList<>(List.of(NodeSpec.java(), "-cp", NodeSpec.classPath()));
         command.addAll(JvmFlags.forTraining());
         command.addAll(flags);
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(output)
-                .start();
-        Reaper.watch(process);
+        Process process = Reaper.start(
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output));
         return process.onExit().join().exitValue() == 0;
     }
 }
