@@ -40,7 +40,7 @@ one found that the first threshold left a tiny share clogged. It has passed 4,00
 a step that changes a deferral waits for its commit, and `position` stands still. Not measured.
 
 **What is left.** Messages that wait for a retry still fill a share, until they succeed or are parked (`aFreeKeyFlowsHoweverManyOthersWaitToBeTriedAgain`, expected to fail).
-Evicting them needs a row for their failures, and an index of due times. So do a strict consumer's parked messages that have no order key, by which a refill could find them.
+Evicting them needs a row for their failures, and an index of due times.
 
 **An independent check of that fix** stopped a consumer with messages of 20 keys. One that is wider than the slack is turned away just below the limit, so the share never
 counted as crowded. Now a wait at the frontier's gate starts an eviction too, and a strict consumer's wide message waits as a deferral, never at a gate.
@@ -51,3 +51,19 @@ It now stops at the first key that the message waits for, and every consumer ref
 
 **A wide message that had come in without its keys** closed every gate, while the parked ones left it no room and did not crowd the share. The same independent check found it.
 They are now evicted for it. `theyMakeRoomForTheKeysOfAWideMessage` was seen to fail.
+
+## Parked messages with no order key
+
+A strict consumer could not evict those, since only a key lets a refill find a message again. So they filled its share.
+
+**Fix.** Such a message gets a key of its own, made of its position (`OwnKeys`). Eviction, replay, discard and `position` then work as for any other.
+Handlers do not hold that key, and `StoredBacklog` does not defer it, so a leader of `d09e3105` never meets one in the log.
+
+| Other options, by argument | Why not |
+|---|---|
+| Let it go, as a consumer that is not strict does | `position` and the lag would pass it. And a replay of all could wait for ever at a gate that a later parked message has closed. |
+| One key for all of them | They would wait for each other. |
+
+**Test.** `ConsumerMemoryTest.aStrictConsumerReadsOnPastParkedMessagesThatHaveNoOrderKey`, which was seen to fail.
+
+**Cost.** Such a message takes about 500 bytes in place of 300 while it is in memory, also before entry format 5, when none can be evicted. An evicted one takes a row.

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The most consumers, with the longest order keys and the largest queries, on the smallest nodes. */
 class ConsumerMemoryTest extends RealProcessTest {
@@ -131,6 +133,45 @@ class ConsumerMemoryTest extends RealProcessTest {
         assertThat(handled).doesNotHaveDuplicates().doesNotContain(first.get(1), second.get(1));
         for (int key = 2; key < 300; key++) assertThat(handled).containsSubsequence(first.get(key), second.get(key));
         assertThat(kestrel.consumers().list().getFirst().lagEvents()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k", "#"})
+    void aStrictConsumerReadsOnPastParkedMessagesThatHaveNoOrderKey(String orderBy) {
+        start(options(1).customise(ConsumerMemoryTest::small));
+        KestrelClient kestrel = client();
+        for (String name : NAMES)
+            kestrel.consumers()
+                    .put(ConsumerDefinition.of(name, Query.ofTypes("Sold"))
+                            .orderBy(orderBy)
+                            .strict(true)
+                            .maxAttempts(1)
+                            .ackWithin(Duration.ofHours(1)));
+        List<Position> parked = Stream.generate(() -> append(kestrel, List.of("other")))
+                .limit(200)
+                .toList();
+        assertThat(settle(kestrel, 200, Nack.failed("no", Duration.ZERO))).containsExactlyInAnyOrderElementsOf(parked);
+
+        for (int run = 0; run < 2; run++) {
+            Position free =
+                    append(kestrel, List.of("k-free", "#" + parked.getFirst().value()));
+            assertThat(settle(kestrel, 1, null)).containsExactly(free);
+            assertThat(kestrel.consumers().list().getFirst().position().value())
+                    .isLessThan(parked.getFirst().value());
+            cluster.stopAll();
+            cluster.startAll();
+            cluster.awaitReady();
+        }
+
+        kestrel.consumers().discard("c0", parked.get(1));
+        kestrel.consumers().replay("c0", parked.getFirst());
+        assertThat(settle(kestrel, 1, null)).containsExactly(parked.getFirst());
+        assertThat(kestrel.consumers().replay("c0")).isEqualTo(198);
+        assertThat(settle(kestrel, 198, null)).containsExactlyInAnyOrderElementsOf(parked.subList(2, 200));
+        await("no lag", () -> kestrel.consumers().list().getFirst().lagEvents() == 0);
+        await(
+                "its position",
+                () -> kestrel.consumers().list().getFirst().position().isAfter(parked.getLast()));
     }
 
     private static List<Position> appendToEachOf(KestrelClient kestrel, int keys) {

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * An offset has 256 added if a delay follows, which takes entry format 5. A leader of format 4 reads no {@code c r} or {@code w} row, and neither
  * reads nor writes the id of a replay or what follows that in its row. From format 5, a strict consumer's parked message may be
- * {@linkplain HeldMessages deferred}, and in no page.
+ * {@linkplain HeldMessages deferred}, and in no page. Its tag may then be {@linkplain OwnKeys its own key}.
  */
 record ConsumerRows(long id) {
     private static final int ROWS_AT_ONCE = 1000;

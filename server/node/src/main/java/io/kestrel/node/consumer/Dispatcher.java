@@ -73,6 +73,7 @@ final class Dispatcher {
     private final MemoryShare share = new MemoryShare(keys);
     private final LoneAttempts lone = new LoneAttempts();
     private final RunningHandlers handlers;
+    private final OwnKeys ownKeys;
     private final long firstSerial;
     private ConsumerDefinition definition;
     private long lastSerial;
@@ -113,6 +114,7 @@ final class Dispatcher {
     Dispatcher(ConsumerDefinition definition, ConsumerProgress progress, long mostBytes, long firstSerial) {
         this.definition = definition;
         this.handlers = new RunningHandlers(!definition.orderBy().isEmpty());
+        this.ownKeys = new OwnKeys(definition);
         this.firstSerial = firstSerial;
         this.lastSerial = firstSerial;
         this.frontier = progress.frontier();
@@ -247,6 +249,11 @@ final class Dispatcher {
         return share.roomForEvictedDeferrals();
     }
 
+    /** If not, it waits for nothing, and is never part of a backlog. */
+    boolean isOrdered(MessageOutline message) {
+        return !ownKeys.removeFrom(message).orderKeys().isEmpty();
+    }
+
     /** Defers a stored message that is not open yet. It must be the last that it {@link #mayDefer}. */
     void deferStored(MessageOutline message, List<StateChanges.Entry> restOfPage) {
         defer(message);
@@ -313,7 +320,7 @@ final class Dispatcher {
     }
 
     void giveHandlerKeys(long position, @Nullable MessageOutline whole) {
-        handlers.giveKeys(position, whole, share.roomForHandlers());
+        handlers.giveKeys(position, whole == null ? null : ownKeys.removeFrom(whole), share.roomForHandlers());
     }
 
     /** How many messages have left its memory. */

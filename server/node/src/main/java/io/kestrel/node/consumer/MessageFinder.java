@@ -44,6 +44,7 @@ final class MessageFinder {
     private final String name;
     private final long startsAfter;
     private final byte[] orderBy;
+    private final OwnKeys ownKeys;
     private final AppliedLog applied;
     private @Nullable Query keptQuery;
     private long span = LEAST_SPAN;
@@ -52,6 +53,7 @@ final class MessageFinder {
         this.name = consumer.name();
         this.startsAfter = consumer.after().value();
         this.orderBy = consumer.orderBy().getBytes(StandardCharsets.UTF_8);
+        this.ownKeys = new OwnKeys(consumer);
         this.applied = applied;
     }
 
@@ -61,6 +63,12 @@ final class MessageFinder {
      * @param orderKey if given, only those that have it
      */
     Found search(IndexView view, @Nullable String orderKey, long after, long through, int mostEvents) {
+        if (orderKey != null && ownKeys.contains(orderKey)) {
+            long position = ownKeys.positionIn(orderKey);
+            return new Found(
+                    position > after && position <= through ? outline(view, new long[] {position}) : List.of(),
+                    through);
+        }
         long dueNanos = System.nanoTime() + STEP_NANOS;
         long end = after + Math.min(span, through - after);
         Query query = query(view);
@@ -135,8 +143,8 @@ final class MessageFinder {
             if (orderBy.length > 0) batch.scan(keys, position - 1, () -> false);
         }
         boolean goesAlone = keys.found.size() > MOST_ORDER_KEYS;
-        return new MessageOutline(
-                new EventPositions(positions), goesAlone ? List.of() : List.copyOf(keys.found), goesAlone, bytes);
+        List<String> orderKeys = keys.found.isEmpty() ? ownKeys.of(positions[0]) : List.copyOf(keys.found);
+        return new MessageOutline(new EventPositions(positions), goesAlone ? List.of() : orderKeys, goesAlone, bytes);
     }
 
     private Query query(IndexView view) {

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * All that the leader knows of a message.
  *
- * @param orderKeys its distinct tags under the consumer's {@code orderBy}. None if it goes alone.
+ * @param orderKeys its distinct tags under the consumer's {@code orderBy}, or else {@linkplain OwnKeys its own}. None if it goes alone.
  * @param goesAlone it has too many of those to track, so it waits for every earlier message, and every later one waits for it
  * @param eventBytes what its events take in an answer
  */

@@ -49,7 +49,7 @@ final class StoredBacklog {
             if (!Dealer.holding(lock, () -> dispatcher.mayDefer(entry))) return;
             MessageOutline message =
                     store.outline(new long[] {entry.position()}).getFirst();
-            if (message.orderKeys().isEmpty()) return;
+            if (!dispatcher.isOrdered(message)) return;
             page.remove(left);
             changing.execute(() -> dispatcher.deferStored(message, List.copyOf(page)));
         }
