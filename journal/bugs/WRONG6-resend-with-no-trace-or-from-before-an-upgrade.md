@@ -45,8 +45,13 @@ is expected to fail. What such a node declined is not known to a resend with no 
 
 The claims brought a wrong answer of their own, which an independent check found. A retry closes the first attempt's key and is
 stored. If the first trace then comes again, to a node of `d09e3105`, it is declined as abandoned. That takes three attempts and
-stores nothing twice, so the claims stay. `aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend` is expected to fail. The fix
-to try is for a retry that finds one claim to take that key.
+stores nothing twice. Now a retry that finds one claim takes that key, and closes nothing. Every view with one claim shows the same, the
+first in the log, and whoever takes the untraced key closes that one before. `aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend` was an
+expected failure. The retry costs a fresh read more, and two closed keys less.
+
+Two cases still close the first key. If both attempts claim at once, neither knows which came first. And in format 4, `d09e3105` gives an
+append with no condition one key with no trace and another with any. Only one of them can commit, and a late copy with the other is either
+declined or stored twice. It stays declined: `norIfItHadNoConditionAndOnlyItsRetryHadATrace` is expected to fail.
 
 **The claims stopped every such append in entry format 1,** which has no closed keys, as a reading of the fix suspected. There an attempt now claims nothing, as before.
 `anAppendNeedsNoClaimInAFormatThatHasNoClosedKeys` was seen to fail, on the store in memory. By reading, claims spend none of a token's rate, which is charged once for a call.

@@ -18,6 +18,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.Caller;
 import java.io.IOException;
@@ -188,20 +189,39 @@ class UmaDbTest extends GatewayTest {
     @Test
     void aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend() {
         Uma.Event sale = sold().clearMetadata().build();
-        var request = unless(SEAT, 0).addEvents(traced(sale, "1"));
+
+        KeyLookup known = overtake(
+                unless(SEAT, 0).addEvents(traced(sale, "1")), unless(SEAT, 0).addEvents(traced(sale, "2")));
+
+        assertThat(known.committed()).isNotNull();
+    }
+
+    @Test
+    void norIfItHadNoConditionAndOnlyItsRetryHadATrace() {
+        Uma.Event sale = sold().clearMetadata().build();
+
+        KeyLookup known = overtake(
+                Uma.AppendRequest.newBuilder().addEvents(sale),
+                Uma.AppendRequest.newBuilder().addEvents(traced(sale, "2")));
+
+        assumeTrue(known.declined() == null, "expected failure: the key that it gives the first attempt is abandoned");
+    }
+
+    /** During an upgrade. Returns what the previous release would then find for a copy of the first. */
+    private KeyLookup overtake(Uma.AppendRequest.Builder request, Uma.AppendRequest.Builder retry) {
         String key = previousKeyOf(request);
         store.entryFormat = EntryFormat.CHAINED_ENTRIES;
         store.holdsNextAppend.set(true);
         var first = CompletableFuture.supplyAsync(() -> append(request), Thread::startVirtualThread);
         await("the first attempt", () -> !store.holdsNextAppend.get());
-        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "2")))).isOne();
+        assertThat(append(retry)).isOne();
         store.release.complete(null);
         assertThat(first.join()).isOne();
-
-        var known = store.lookUp(key, Consistency.FRESH, Caller.within(1, Duration.ofMinutes(1)))
+        assertThat(append(request)).isOne();
+        assertThat(append(retry)).isOne();
+        assertThat(store.events()).hasSize(1);
+        return store.lookUp(key, Consistency.FRESH, Caller.within(1, Duration.ofMinutes(1)))
                 .join();
-
-        assumeTrue(known.declined() == null, "expected failure: the key that it gives the first attempt is abandoned");
     }
 
     private static String previousKeyOf(Uma.AppendRequest.Builder request) {

@@ -12,14 +12,15 @@ import java.util.concurrent.CompletionException;
 /**
  * Lets at most one attempt of a request commit, although during an upgrade each trace gives it another key.
  *
- * <p>An attempt first claims its key in the log, by closing one whose name holds both that and the untraced key. It uses its key only if it
- * then finds no other claimed. Otherwise it closes every claimed key and takes the untraced one, unless one of them has had its answer.
+ * <p>The first attempt claims its key in the log, by closing one whose name holds both that and the untraced key. An attempt uses a claimed
+ * key only if it finds no other claimed, so that key is the first. Otherwise it closes every claimed key and takes the untraced one, unless
+ * one of them has had its answer.
  *
  * @param family the protocol, with which an earlier release's key begins
  * @param id the first event's, which comes next
  */
 record ResendClaims(Call call, String family, String id, String untraced) {
-    /** Once two keys are claimed, later attempts claim no other. So only attempts that overlap can make this many. */
+    /** Once a key is claimed, later attempts claim no other but the untraced one. So only attempts that overlap can make this many. */
     private static final int MOST_CLAIMS = 100;
 
     /**
@@ -30,11 +31,13 @@ record ResendClaims(Call call, String family, String id, String untraced) {
         List<String> claimed = claimed(Consistency.ANY);
         // That format has no closed keys, and so no claims.
         if (claimed.isEmpty() && call.entryFormat() == EntryFormat.EVENTS_ONLY) return wanted;
-        if (!isUpgraded && claimed.stream().allMatch(wanted::equals)) {
-            claim(wanted);
+        if (!isUpgraded && claimed.size() <= 1) {
+            if (claimed.isEmpty()) claim(wanted);
             claimed = claimed(Consistency.FRESH);
             // An attempt after the upgrade claims nothing, and finds only the claims from before it.
-            if (claimed.equals(List.of(wanted)) && call.entryFormat() < EntryFormat.EXTENDED_RECORDS) return wanted;
+            if (claimed.size() == 1
+                    && mayTake(claimed.getFirst(), wanted)
+                    && call.entryFormat() < EntryFormat.EXTENDED_RECORDS) return claimed.getFirst();
         }
         List<String> traced =
                 claimed.stream().filter(key -> !key.equals(untraced)).toList();
@@ -47,6 +50,14 @@ record ResendClaims(Call call, String family, String id, String untraced) {
             if (!TracedResend.isAbandoned(close(key))) return key;
         }
         return untraced;
+    }
+
+    /**
+     * Taking another attempt's key leaves it open, so an earlier release finds the events when that attempt comes again. But where that
+     * release gives every trace the untraced key, it would store them twice.
+     */
+    private boolean mayTake(String claimed, String wanted) {
+        return claimed.equals(wanted) || !wanted.equals(untraced);
     }
 
     /** Whether it has an answer, and was not just closed to make way for the untraced key. */
