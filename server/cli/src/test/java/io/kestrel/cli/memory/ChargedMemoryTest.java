@@ -71,15 +71,18 @@ class ChargedMemoryTest {
     /** An undercharge shows each time. What shows only once is a class that was loaded, or a flush of the index. */
     private static void check(MeasuredNode node, Load load) throws IOException {
         for (int attempt = 1; ; attempt++) {
+            long storedBefore = node.storedEvents();
             Reading before = node.measure();
             Reading held = hold(node, load).since(before);
             Reading left =
                     await(() -> node.measure().since(before), now -> now.liveBytes() <= KEPT_BYTES, SETTLING_NANOS);
             boolean arrived = load.kept() == Kept.IN_GATEWAY || held.calls() > 0;
             boolean covered = held.liveBytes() <= held.chargedBytes() + NOISE_BYTES;
-            if (arrived && covered && left.liveBytes() <= KEPT_BYTES) return;
+            // Only the stall stores an event. A load that did would grow the index, and its next copy would hold less.
+            long stored = node.storedEvents() - storedBefore;
+            if (arrived && covered && stored <= 1 && left.liveBytes() <= KEPT_BYTES) return;
             assertThat(attempt)
-                    .as("%s held %s, and left %s behind", load, held, left)
+                    .as("%s held %s, and left %s and %d events behind", load, held, left, stored)
                     .isLessThan(ATTEMPTS);
         }
     }

@@ -84,11 +84,20 @@ final class MeasuredNode implements AutoCloseable {
         return ask("measure");
     }
 
+    /** Not while it is stalled, since its status then waits for the clock. */
+    long storedEvents() {
+        return numbersFor("head")[0];
+    }
+
     private Reading ask(String command) {
+        long[] numbers = numbersFor(command);
+        return new Reading(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]);
+    }
+
+    private long[] numbersFor(String command) {
         try {
             process.outputWriter().append(command).append('\n').flush();
-            long[] numbers = readNumbers();
-            return new Reading(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]);
+            return readNumbers();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

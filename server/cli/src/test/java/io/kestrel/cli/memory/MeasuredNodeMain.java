@@ -54,6 +54,10 @@ public final class MeasuredNodeMain {
 
         var commands = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         while (commands.readLine() instanceof String command) {
+            if (command.equals("head")) {
+                System.out.println(node.store().status().head().value());
+                continue;
+            }
             if (command.equals("stall")) stall.begin(node.store());
             if (command.equals("resume")) stall.end();
             String live = command.equals("measure")

@@ -1,17 +1,25 @@
 package io.kestrel.cli.memory;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.model.Append;
+import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.Wire;
+import io.kestrel.sequencer.flat.Decoded;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -97,15 +105,41 @@ final class Stall implements InstantSource {
         return switch (argument) {
             case Consistency _ -> NEVER;
             case Read read -> new Read(read.selections(), NEVER);
-            case Group group -> behindTheStall(group);
+            case FlatGroup group -> behindTheStall(group);
             default -> argument;
         };
     }
 
     /** Its key is taken by the time that it is judged, so it writes nothing, and leaves the heap as it found it. */
-    private Group behindTheStall(Group group) {
+    private FlatGroup behindTheStall(FlatGroup flat) {
+        Group group = modelOf(flat);
         List<Append> members = new ArrayList<>(group.members());
-        members.set(0, members.getFirst().withKey(key));
-        return new Group(group.shared(), members);
+        Append first = members.getFirst();
+        // The gateway may keep its queries, of which the node then makes no second copy.
+        List<Limit> limits = new ArrayList<>();
+        for (int limit = flat.firstLimit(0); limit < flat.endOfLimits(0); limit = flat.end(limit))
+            limits.add(Decoded.limit(flat, limit));
+        members.set(
+                0,
+                new Append(
+                        first.events(),
+                        new Condition(Decoded.clauses(flat, 0)),
+                        limits,
+                        key,
+                        first.wantsMissed(),
+                        false,
+                        first.extras()));
+        return FlatGroup.of(new Group(Condition.NONE, members));
+    }
+
+    private static Group modelOf(FlatGroup flat) {
+        ByteBuffer bytes = ByteBuffer.wrap(flat.bytes(), flat.offset(), flat.length());
+        try {
+            return flat.isLone()
+                    ? Group.of(FromWire.append(Wire.Append.parseFrom(bytes)))
+                    : FromWire.group(Wire.Group.parseFrom(bytes));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException(e);
+        }
     }
 }
