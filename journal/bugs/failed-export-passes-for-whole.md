@@ -16,7 +16,7 @@ The guide's filter uses `sed`, since the same check saw `jq` 1.6 round a large `
 was killed before its first line passed with `--expect`, and a piece of nothing but records could be skipped between two runs.
 
 **Fix.** Every line says what follows it: `more`, or `moreEvents` as true or false. The filter leaves a stub of each line that it drops.
-The file `import/source-end` remembers that the source is an export, which is never empty, and where a run lacked a record.
+The file `import/source-end` remembers that the source is an export, which is never empty. [Another](killed-import-forgets-a-record-is-due.md) remembers where a run lacked a record.
 
 Not taken: an opening and a closing line. A middle piece has neither, and programs that take every line for an event would break.
 `moreEvents` stands before `number`, so the earlier filter still works. A matching `--expect` waives it, for filters that drop events.

@@ -8,6 +8,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Causes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,6 +24,7 @@ final class BatchPipeline implements AutoCloseable {
 
     private final ImportFolder folder;
     private final EventIndex index;
+    private final RecordsDue recordsDue;
     private final ExecutorService sealThread = newThread("kestrel-import-seal");
     private final ExecutorService logThread = newThread("kestrel-import-log");
     private final ExecutorService indexThread = newThread("kestrel-import-index");
@@ -34,19 +36,22 @@ final class BatchPipeline implements AutoCloseable {
     private CompletableFuture<Void> indexed = CompletableFuture.completedFuture(null);
 
     private List<BatchBuilder> gathered = new ArrayList<>();
+    private BitSet beforeARecord = new BitSet();
     private long gatheredBytes;
     private volatile boolean closed;
 
     /** The next run may replace it, unless another follows it. For the index's thread. */
     private @Nullable Batch shortBatch;
 
-    BatchPipeline(ImportFolder folder, EventIndex index) {
+    BatchPipeline(ImportFolder folder, EventIndex index, RecordsDue recordsDue) {
         this.folder = folder;
         this.index = index;
+        this.recordsDue = recordsDue;
         sealedThrough = CompletableFuture.completedFuture(index.head());
     }
 
-    void add(BatchBuilder batch) {
+    void add(BatchBuilder batch, boolean aRecordFollows) {
+        beforeARecord.set(gathered.size(), aRecordFollows);
         gathered.add(batch);
         gatheredBytes += batch.sizeBytes();
         if (gatheredBytes < folder.options.bytesPerSync()) return;
@@ -72,7 +77,9 @@ final class BatchPipeline implements AutoCloseable {
     private void send() {
         requireRoom();
         List<BatchBuilder> batches = gathered;
+        BitSet due = beforeARecord;
         gathered = new ArrayList<>();
+        beforeARecord = new BitSet();
         gatheredBytes = 0;
         var sealed = sealedThrough.thenApplyAsync(previous -> seal(batches, previous), sealThread);
         sealedThrough = sealed.thenApply(made -> made.getLast().head());
@@ -81,7 +88,7 @@ final class BatchPipeline implements AutoCloseable {
             made.parallelStream().forEach(Batch::bytes);
             return made;
         });
-        written = written.thenAcceptBothAsync(packed, (_, made) -> addToLog(made), logThread);
+        written = written.thenAcceptBothAsync(packed, (_, made) -> addToLog(made, due), logThread);
         // The index follows the log, so it never has a short batch that a crash could leave last.
         indexed = indexed.thenAcceptBothAsync(
                 written.thenCompose(_ -> packed), (_, made) -> addToIndex(made), indexThread);
@@ -97,8 +104,10 @@ final class BatchPipeline implements AutoCloseable {
         return sealed;
     }
 
-    private void addToLog(List<Batch> batches) {
-        if (!closed) folder.batches.append(batches);
+    private void addToLog(List<Batch> batches, BitSet due) {
+        if (closed) return;
+        recordsDue.note(due.stream().mapToObj(at -> batches.get(at).head()).toList(), folder.head());
+        folder.batches.append(batches);
     }
 
     private void addToIndex(List<Batch> batches) {

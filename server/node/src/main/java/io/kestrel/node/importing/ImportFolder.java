@@ -131,6 +131,10 @@ public final class ImportFolder implements AutoCloseable {
         return new SourceEnd(mark.directory());
     }
 
+    RecordsDue recordsDue() {
+        return new RecordsDue(mark.directory(), head());
+    }
+
     void finish() {
         if (!log.repair().damagedSegments().isEmpty() || log.repair().brokenAtIndex() != 0)
             throw ImportException.damagedLog("a segment has a damaged entry");

@@ -81,6 +81,7 @@ public final class Importer implements AutoCloseable {
     private final ImportedRules rules;
     private final KeyCheck keys;
     private final SourceEnd sourceEnd;
+    private final RecordsDue recordsDue;
 
     /** The last position that earlier runs took. */
     private final long held;
@@ -126,6 +127,7 @@ public final class Importer implements AutoCloseable {
         held = folder.head().position();
         taken = held;
         sourceEnd = folder.sourceEnd();
+        recordsDue = folder.recordsDue();
         reachedNewEvents = held == 0;
         positionBeforeBuilder = folder.batches.endOfFullBatches().position();
         builder = ImportedLog.newBatchAfter(positionBeforeBuilder);
@@ -142,7 +144,7 @@ public final class Importer implements AutoCloseable {
             index.close();
             throw failure;
         }
-        pipeline = new BatchPipeline(folder, index);
+        pipeline = new BatchPipeline(folder, index, recordsDue);
     }
 
     /** One thread calls this, once for each later call of {@link #add}, and in the same order. */
@@ -199,17 +201,15 @@ public final class Importer implements AutoCloseable {
     /** Syncs every whole append that has been taken, unless it is joined to a line that has not. Nothing can be added afterwards. */
     public void save() {
         if (joined) taken = positionBeforeBuilder;
-        else if ((taken > held || tookARecord) && !builder.isEmpty()) endBatch();
+        boolean lacksARecordThere = sourceEnd.whyARecordIsDue() != null && position == taken;
+        if (!joined && (taken > held || tookARecord) && !builder.isEmpty()) endBatch(lacksARecordThere);
         pipeline.drain();
         check(
                 folder.head().position() == taken,
                 "the log ends at %d, not at %d",
                 folder.head().position(),
                 taken);
-        boolean lacksARecordThere = sourceEnd.whyARecordIsDue() != null
-                && position == taken
-                && records().areAllPassed();
-        sourceEnd.save(lacksARecordThere ? folder.head() : null);
+        if (lacksARecordThere && records().areAllPassed()) recordsDue.note(List.of(folder.head()), folder.head());
     }
 
     /**
@@ -223,7 +223,7 @@ public final class Importer implements AutoCloseable {
             takeUndatedRules();
         save();
         requireComplete(expected);
-        sourceEnd.saveAsWhole();
+        recordsDue.clear();
         folder.index.progress().step("saving the index", 0, 0);
         index.close();
         folder.index.requireSavedThrough(folder.batches.endOfFullBatches());
@@ -323,7 +323,7 @@ public final class Importer implements AutoCloseable {
         }
         begun = true;
         position = after;
-        if (after == held) sourceEnd.resumeAt(folder.head());
+        if (after == held && recordsDue.follow(folder.head())) sourceEnd.oweARecord();
         timestampMillis = after == 0 ? 0 : folder.log.event(after).timestampMillis();
     }
 
@@ -380,12 +380,12 @@ public final class Importer implements AutoCloseable {
     private void takeAppend() {
         check(position - append.size() == taken, "an append that ends at %d does not follow %d", position, taken);
         boolean joinsTheNext = append.getLast().event().joined();
-        if (endsInARecord || (joinsTheNext && !joined && !builder.isEmpty())) endBatch();
+        if (isBatchFull() || endsInARecord || (joinsTheNext && !joined && !builder.isEmpty())) endBatch(false);
         for (Timed timed : append) builder.add(timed.event().encoded(), timed.timestampMillis());
         if (append.getLast().event().encoded().followUp() instanceof byte[] message)
             followUps.schedule(position, timestampMillis, message, builder::add);
         taken = position;
-        endBatchIfFull(joinsTheNext);
+        joined = joinsTheNext;
     }
 
     /** Where the source overlaps what earlier runs took, they may have taken this end too. */
@@ -444,23 +444,24 @@ public final class Importer implements AutoCloseable {
     /** One that may end work shares a batch only with the events to which it is joined, so an export of this log has the same lines. */
     private void takeRecord(ControlRecord record, boolean joinsTheNext) {
         rules.apply(record);
-        if (!joined && taken > positionBeforeBuilder && (joinsTheNext || SourceRecord.mayEndWork(record))) endBatch();
+        boolean standsApart = joinsTheNext || SourceRecord.mayEndWork(record);
+        if (isBatchFull() || (!joined && taken > positionBeforeBuilder && standsApart)) endBatch(true);
         if (record instanceof ControlRecord.FollowUpEnded end) followUps.end(end, builder::add);
         else builder.add(record);
         if (begun && position >= held) records().add(record);
         endsInARecord = true;
         tookARecord = true;
         sourceEnd.onNewRecord();
-        endBatchIfFull(joinsTheNext);
-    }
-
-    private void endBatchIfFull(boolean joinsTheNext) {
         joined = joinsTheNext;
-        if (builder.sizeBytes() >= (joined ? MOST_JOINED_BYTES : ImportedLog.BATCH_BYTES)) endBatch();
     }
 
-    private void endBatch() {
-        pipeline.add(builder);
+    /** A full one is ended only by the next line, which shows whether a record follows it. */
+    private boolean isBatchFull() {
+        return builder.sizeBytes() >= (joined ? MOST_JOINED_BYTES : ImportedLog.BATCH_BYTES);
+    }
+
+    private void endBatch(boolean aRecordFollows) {
+        pipeline.add(builder, aRecordFollows);
         endsInARecord = false;
         positionBeforeBuilder = taken;
         builder = ImportedLog.newBatchAfter(taken);

@@ -142,6 +142,49 @@ class ImporterTest {
         }
     }
 
+    /** The source says nothing of what follows a line, as that of another store. */
+    @Test
+    @Tag("slow")
+    void aSourceThatBeginsAfterTheLastEventIsRefusedOnlyIfACutLeftRecordsOut() throws IOException {
+        List<SourceLine> lines = new ArrayList<>(events(1, 2));
+        var answer = new AppendResult.Declined(new AppendResult.Abandoned(), Position.of(2), false);
+        for (int number = 1; number <= 150; number++)
+            lines.add(new SourceRecord(
+                    new ControlRecord.KeyClosed(number + "k".repeat(1000), answer),
+                    OptionalLong.empty(),
+                    OptionalLong.empty(),
+                    SourceLine.Next.UNSAID,
+                    false));
+        lines.addAll(events(3, 4));
+        List<SourceLine> later = List.copyOf(events(3, 6));
+        run(root.resolve("whole"), lines);
+        ChainHead whole = run(root.resolve("whole"), later);
+        var random = new SplittableRandom(1);
+
+        List<Long> keysWhenRefused = new ArrayList<>();
+        List<Long> keysWhenTaken = new ArrayList<>();
+        int operations = 0;
+        for (boolean cut = true; cut; operations++) {
+            Path path = root.resolve("cut-" + operations);
+            cut = runUntilPowerCut(path, lines, operations, random);
+            try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                    var importer = new Importer(folder, SETTINGS)) {
+                if (folder.head().position() != 2) continue;
+                long keys = importer.totals().closedKeys();
+                if (addAll(importer, later) instanceof String refusal) {
+                    assertThat(refusal).contains("a record is missing after position 2");
+                    keysWhenRefused.add(keys);
+                } else keysWhenTaken.add(keys);
+            }
+            assertThat(run(
+                            path,
+                            Stream.concat(lines.stream(), events(5, 6).stream()).toList()))
+                    .isEqualTo(whole);
+        }
+        assertThat(keysWhenTaken).containsOnly(150L);
+        assertThat(keysWhenRefused).isNotEmpty().doesNotContain(150L);
+    }
+
     private static SourceLine end(long position) {
         return new SourceLine.FollowUpEnd(
                 position, ControlRecord.FollowUpEnded.Outcome.DROPPED, "", SourceLine.Next.UNSAID);
