@@ -11,5 +11,5 @@ entity manager is bound too, and refuses to begin one over a bound connection.
 the handler. One that is opened at once would take a second pooled connection for each batch. One that refuses
 everything would break handlers that read through JPA.
 
-**Test.** `SpringTransactionsTest.aTransactionalMethodJoinsTheViewThoughJpaManagesIt` failed before. No test of the suite
-uses a real JPA provider.
+**Test.** `SpringTransactionsTest.aTransactionalMethodJoinsTheViewThoughJpaManagesIt` failed before. It has no real
+JPA provider, which hid [two](jpa-fails-in-every-handler.md) [bugs](jpa-writes-of-a-batch-are-lost.md) of this fix.

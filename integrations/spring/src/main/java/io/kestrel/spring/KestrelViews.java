@@ -1,6 +1,7 @@
 package io.kestrel.spring;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.spring.SpringTransactions.SeparateTransaction;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.View;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -32,7 +33,7 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     private final Supplier<DataSource> database;
     private volatile List<RunningView> running = List.of();
     private volatile boolean started;
-    private volatile BiFunction<View, DataSource, View> joiningJpa = (view, source) -> view;
+    private volatile Function<DataSource, Supplier<SeparateTransaction>> jpa = source -> () -> SeparateTransaction.NONE;
 
     /** For a bean of your own, which chooses the views that this process runs, or their database. */
     public KestrelViews(KestrelClient client, List<View> views, DataSource database) {
@@ -87,17 +88,17 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     }
 
     private View joining(View view, DataSource source) {
-        return joiningJpa.apply(HAS_SPRING_JDBC ? SpringTransactions.joining(view, source) : view, source);
+        return HAS_SPRING_JDBC ? SpringTransactions.joining(view, source, jpa.apply(source)) : view;
     }
 
     @Override
     @SuppressWarnings("unchecked")
     public void setBeanFactory(BeanFactory beans) {
         if (!HAS_JPA) return;
-        Class<?> jpa = ClassUtils.resolveClassName(
+        Class<?> type = ClassUtils.resolveClassName(
                 "io.kestrel.spring.jpa.JpaTransactions", KestrelViews.class.getClassLoader());
-        joiningJpa = (BiFunction<View, DataSource, View>)
-                BeanUtils.instantiateClass(BeanUtils.getResolvableConstructor(jpa), beans);
+        jpa = (Function<DataSource, Supplier<SeparateTransaction>>)
+                BeanUtils.instantiateClass(BeanUtils.getResolvableConstructor(type), beans);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.spring.SpringTransactions.SeparateTransaction;
 import io.kestrel.views.FailurePolicy;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.View;
@@ -52,7 +53,8 @@ class SpringTransactionsTest {
                 KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
                         .timeout(PATIENCE)
                         .build();
-                RunningView view = SpringTransactions.joining(seats, database).start(client, database)) {
+                RunningView view = SpringTransactions.joining(seats, database, () -> SeparateTransaction.NONE)
+                        .start(client, database)) {
             client.append(Append.of(
                     Event.of("SeatSold", "show:gig", "seat:poison"), Event.of("SeatSold", "show:gig", "seat:A1")));
             assertThat(view.await(Position.of(2), PATIENCE)).isTrue();

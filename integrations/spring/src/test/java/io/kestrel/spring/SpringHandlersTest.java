@@ -1,0 +1,264 @@
+package io.kestrel.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Append;
+import io.kestrel.model.Event;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.postgres.PostgresServer;
+import io.kestrel.views.FailurePolicy;
+import io.kestrel.views.RunningView;
+import io.kestrel.views.View;
+import io.kestrel.views.ViewTransaction;
+import jakarta.persistence.Entity;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityManagerFactory;
+import jakarta.persistence.Id;
+import jakarta.persistence.PersistenceException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import javax.sql.DataSource;
+import org.hibernate.Session;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.context.PayloadApplicationEvent;
+import org.springframework.context.support.GenericApplicationContext;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.orm.jpa.JpaTransactionManager;
+import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
+import org.springframework.orm.jpa.SharedEntityManagerCreator;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.orm.jpa.vendor.HibernateJpaVendorAdapter;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.event.TransactionPhase;
+import org.springframework.transaction.event.TransactionalApplicationListener;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** Handlers that use Hibernate and transactional listeners, on PostgreSQL. Each test's first batch has all three sales. */
+@Tag("slow")
+class SpringHandlersTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static PostgresServer postgres;
+    private static LocalCluster cluster;
+    private static KestrelClient client;
+
+    private final DataSource database = new DriverManagerDataSource(postgres.newDatabase());
+    private final JdbcTemplate jdbc = new JdbcTemplate(database);
+    private final LocalContainerEntityManagerFactoryBean unit = new LocalContainerEntityManagerFactoryBean();
+    private final GenericApplicationContext application = new GenericApplicationContext();
+    private final List<String> heard = new CopyOnWriteArrayList<>();
+    private PlatformTransactionManager manager;
+    private EntityManager entities;
+
+    @Entity(name = "fans")
+    static class Fan {
+        @Id
+        String name;
+
+        Fan() {}
+
+        Fan(String name) {
+            this.name = name;
+        }
+    }
+
+    interface Handler {
+        void handle(String fan, ViewTransaction sql) throws Exception;
+    }
+
+    @BeforeAll
+    static void sell(@TempDir Path dir) throws Exception {
+        PostgresServer.reasonToSkip().ifPresent(reason -> {
+            System.err.println("SKIPPED: the tests of Spring on PostgreSQL. " + reason);
+            abort(reason);
+        });
+        postgres = PostgresServer.start();
+        cluster = LocalCluster.start(ClusterOptions.in(dir).nodes(1).light());
+        client =
+                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build();
+        client.append(Append.of(
+                Event.of("SeatSold", "fan:ada"), Event.of("SeatSold", "fan:bo"), Event.of("SeatSold", "fan:cy")));
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        if (client != null) client.close();
+        if (cluster != null) cluster.close();
+        if (postgres != null) postgres.close();
+    }
+
+    @BeforeEach
+    void startHibernate() {
+        jdbc.execute("CREATE TABLE fans (name VARCHAR PRIMARY KEY)");
+        unit.setDataSource(database);
+        unit.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
+        unit.setManagedTypes(PersistenceManagedTypes.of(Fan.class.getName()));
+        unit.afterPropertiesSet();
+        EntityManagerFactory factory = unit.getObject();
+        manager = new JpaTransactionManager(factory);
+        entities = SharedEntityManagerCreator.createSharedEntityManager(factory);
+    }
+
+    @AfterEach
+    void stopApplication() {
+        application.close();
+        unit.destroy();
+    }
+
+    @Test
+    void anInjectedEntityManagerWritesInATransactionalMethodAndOutsideOne() throws Exception {
+        RunningView view = run((fan, _) -> {
+            if (fan.equals("ada")) entities.persist(new Fan(fan));
+            else transactional(() -> entities.merge(new Fan(fan)));
+        });
+
+        assertThat(view.parked()).isEmpty();
+        assertThat(fans()).containsExactly("ada", "bo", "cy");
+    }
+
+    @Test
+    void aCaughtFailureOfJpaCostsNoOtherEventItsWrites() throws Exception {
+        jdbc.update("INSERT INTO fans VALUES ('cy')");
+
+        RunningView view = run((fan, _) -> transactional(() -> {
+            try {
+                entities.createNativeQuery("INSERT INTO fans VALUES (?)")
+                        .setParameter(1, fan)
+                        .executeUpdate();
+            } catch (PersistenceException known) {
+                heard.add(fan);
+            }
+        }));
+
+        assertThat(fans()).containsExactly("ada", "bo", "cy");
+        assertThat(view.parked()).hasSize(1);
+    }
+
+    @Test
+    void aCaughtFailureThatOnlyTheDatabaseRemembersCostsNoOtherEventItsWrites() throws Exception {
+        RunningView view = run((fan, _) -> {
+            entities.persist(new Fan(fan));
+            entities.flush();
+            if (!fan.equals("cy")) return;
+            entities.unwrap(Session.class).doWork(connection -> {
+                try (var statement = connection.createStatement()) {
+                    statement.execute("SELECT 1 / 0");
+                } catch (SQLException ignored) {
+                    heard.add(fan);
+                }
+            });
+        });
+
+        assertThat(fans()).containsExactly("ada", "bo");
+        assertThat(view.parked()).hasSize(1);
+    }
+
+    @Test
+    void anEventThatTheViewRefusesLeavesNoWriteOfJpaAndIsNotAnnounced() throws Exception {
+        listen(TransactionPhase.AFTER_COMMIT, heard::add);
+
+        RunningView view = run((fan, sql) -> {
+            entities.persist(new Fan(fan));
+            application.publishEvent(fan);
+            sql.update("INSERT INTO {seats} VALUES (?)", fan.equals("cy") ? "ada" : fan);
+        });
+
+        assertThat(view.parked()).hasSize(1);
+        assertThat(fans()).containsExactly("ada", "bo");
+        assertThat(heard).containsExactly("ada", "bo");
+    }
+
+    @Test
+    void listenersHearEachPhaseThroughJpasManager() throws Exception {
+        listenersHearEachPhase();
+    }
+
+    @Test
+    void listenersHearEachPhaseThroughJdbcsManager() throws Exception {
+        manager = new JdbcTransactionManager(database);
+        listenersHearEachPhase();
+    }
+
+    private void listenersHearEachPhase() throws Exception {
+        for (TransactionPhase phase : TransactionPhase.values()) listen(phase, fan -> heard.add(phase + " " + fan));
+
+        RunningView view = run((fan, _) -> {
+            if (fan.equals("ada")) application.publishEvent(fan);
+            else
+                new TransactionTemplate(manager).executeWithoutResult(transaction -> {
+                    application.publishEvent(fan);
+                    if (fan.equals("cy")) transaction.setRollbackOnly();
+                });
+        });
+
+        assertThat(view.parked()).hasSize(1);
+        assertThat(heard)
+                .containsOnlyOnce("BEFORE_COMMIT ada", "AFTER_COMMIT ada", "BEFORE_COMMIT bo", "AFTER_COMMIT bo")
+                .contains("AFTER_ROLLBACK cy", "AFTER_COMPLETION cy")
+                .doesNotContain("BEFORE_COMMIT cy", "AFTER_COMMIT cy");
+    }
+
+    @Test
+    void aListenerSeesWhatJpaWroteAndItsOwnWritesAreKept() throws Exception {
+        TransactionTemplate apart = new TransactionTemplate(manager);
+        apart.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+        listen(TransactionPhase.BEFORE_COMMIT, fan -> entities.persist(new Fan(fan + " before")));
+        listen(TransactionPhase.AFTER_COMMIT, fan -> {
+            apart.executeWithoutResult(_ -> heard.add(entities.find(Fan.class, fan + " before").name));
+            transactional(() -> entities.persist(new Fan(fan + " after")));
+        });
+
+        run((fan, _) -> application.publishEvent(fan));
+
+        assertThat(heard).containsExactly("ada before", "bo before", "cy before");
+        assertThat(fans()).hasSize(6).contains("ada after", "bo after", "cy after");
+    }
+
+    private void transactional(Runnable work) {
+        new TransactionTemplate(manager).executeWithoutResult(_ -> work.run());
+    }
+
+    private void listen(TransactionPhase phase, Consumer<String> listener) {
+        var adapter = TransactionalApplicationListener.<Object>forPayload(phase, fan -> listener.accept((String) fan));
+        application.addApplicationListener(event -> {
+            if (event instanceof PayloadApplicationEvent<?> published)
+                adapter.onApplicationEvent(new PayloadApplicationEvent<>(this, published.getPayload()));
+        });
+    }
+
+    private RunningView run(Handler handler) throws InterruptedException {
+        View seats = View.named("seats", Query.ofTypes("SeatSold"))
+                .table("seats", "fan VARCHAR PRIMARY KEY")
+                .partitionedBy("fan:", 1)
+                .onFailure(FailurePolicy.park().withAttempts(1))
+                .onEvent((event, sql) -> handler.handle(event.tagValue("fan:"), sql));
+        application.registerBean(PlatformTransactionManager.class, () -> manager);
+        application.registerBean(KestrelViews.class, () -> new KestrelViews(client, List.of(seats), database));
+        application.refresh();
+        RunningView view = application.getBean(KestrelViews.class).get("seats");
+        assertThat(view.await(Position.of(3), PATIENCE)).isTrue();
+        return view;
+    }
+
+    private List<String> fans() {
+        return jdbc.queryForList("SELECT name FROM fans ORDER BY name", String.class);
+    }
+}
