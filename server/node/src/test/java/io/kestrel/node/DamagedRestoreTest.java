@@ -4,15 +4,18 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.model.StartupException;
+import io.kestrel.node.heal.FolderCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,38 @@ class DamagedRestoreTest {
         }
         if (way != Way.DELETED) assertThat(root.resolve("n1/damaged")).isNotEmptyDirectory();
         assertThat(root.resolve("n1/restored-copy")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FLIPPED_BIT", "CUT_SHORT", "DELETED"})
+    void aSoleVoterStillKnowsWhereItsLogCameFrom(Way way) throws IOException {
+        UUID parent = UUID.randomUUID();
+        try (BackupRestorer restorer = BackupRestorer.begin(root.resolve("n1"))) {
+            restorer.add(Specimens.sale(ChainHead.EMPTY, 1, "show:1"));
+            restorer.finish(parent, null, true);
+        }
+        damage(root.resolve("n1/restore-id"), way);
+
+        assertThat(new RestoreMark(root.resolve("n1")).lineageOf(UUID.randomUUID()))
+                .map(Lineage::parent)
+                .contains(parent);
+        try (var voters = new InProcessVoters(root, 1)) {
+            await(() -> voters.status("n1").head().value() == 2);
+        }
+        assertThat(root.resolve("n1/lineage")).exists();
+        assertThat(root.resolve("n1/restore-id-copy")).doesNotExist();
+    }
+
+    @Test
+    void oneThatNoLongerKnowsDoesNotStartAndFailsItsCheck() throws IOException {
+        Path folder = restore("n1");
+        damage(folder.resolve("restore-id"), Way.FLIPPED_BIT);
+        Files.deleteIfExists(folder.resolve("restore-id-copy"));
+
+        assertThat(FolderCheck.of(folder, _ -> {}).problems()).anyMatch(problem -> problem.contains("restore-id"));
+        assertThatThrownBy(() -> new InProcessVoters(root, 1))
+                .isInstanceOf(StartupException.class)
+                .hasMessageContaining("damaged");
     }
 
     @ParameterizedTest

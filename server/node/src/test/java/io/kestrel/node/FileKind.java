@@ -27,7 +27,7 @@ enum FileKind {
     BEHIND_ARCHIVE(Worth.OPTIONAL, "behind-archive"),
     /** In a folder that has a history, these three are only what a crash has left. */
     RESTORED(Worth.NONE, "restored(-copy)?"),
-    RESTORE_ID(Worth.NONE, "restore-id"),
+    RESTORE_ID(Worth.NONE, "restore-id(-copy)?"),
     IMPORT(Worth.NONE, "import/.*"),
     LOCK(Worth.NONE, "lock"),
     /** The other voters tell of a step too. */

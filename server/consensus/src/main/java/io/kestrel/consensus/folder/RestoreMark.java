@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -42,8 +43,8 @@ public final class RestoreMark {
     private final Path copyPath;
     private final CheckedFile copy;
 
-    /** Apart, so that an earlier release can still read the mark. */
-    private final Path idPath;
+    /** Apart, so that an earlier release can still read the mark. The second is a copy. */
+    private final List<Path> idPaths;
 
     private final DataLossMarker lostEnd;
 
@@ -54,7 +55,7 @@ public final class RestoreMark {
         file = new CheckedFile(path, FORMAT_VERSION);
         copyPath = directory.resolve("restored-copy");
         copy = new CheckedFile(copyPath, FORMAT_VERSION);
-        idPath = directory.resolve("restore-id");
+        idPaths = List.of(directory.resolve("restore-id"), directory.resolve("restore-id-copy"));
         lostEnd = new DataLossMarker(directory);
     }
 
@@ -109,6 +110,12 @@ public final class RestoreMark {
     }
 
     private Optional<byte[]> idAndSource() {
+        return idPaths.stream()
+                .flatMap(idPath -> idAndSourceIn(idPath).stream())
+                .findFirst();
+    }
+
+    private static Optional<byte[]> idAndSourceIn(Path idPath) {
         try {
             return new CheckedFile(idPath, FORMAT_VERSION).readIfShaped(RestoreMark::beginsWithAnId);
         } catch (DamagedFileException _) {
@@ -125,7 +132,7 @@ public final class RestoreMark {
         var content = new ByteArrayOutputStream();
         content.writeBytes(id.getBytes(StandardCharsets.UTF_8));
         if (source != null) content.writeBytes(source.toBytes());
-        new CheckedFile(idPath, FORMAT_VERSION).write(content.toByteArray());
+        for (Path idPath : idPaths) new CheckedFile(idPath, FORMAT_VERSION).write(content.toByteArray());
     }
 
     /** For a log that has no parent. */
@@ -226,10 +233,13 @@ public final class RestoreMark {
         return Arrays.equals(end(), encode(head, lastIndex));
     }
 
-    /** @throws StartupException if the restore did not finish, or the log has lost its end since */
+    /** @throws StartupException if the restore did not finish, or the log has since lost its end, or the record of where it came from */
     public void requireWhole(SegmentLog log) {
-        if (matches(log)) return;
-        if (Files.exists(path.resolveSibling(PROMOTED_REPLICA))) throw unfinishedPromotion();
+        boolean isPromoted = Files.exists(path.resolveSibling(PROMOTED_REPLICA));
+        boolean lostItsSource =
+                idAndSource().isEmpty() && (isPromoted || idPaths.stream().anyMatch(Files::exists));
+        if (matches(log) && !lostItsSource) return;
+        if (isPromoted) throw unfinishedPromotion();
         throw new StartupException(
                 "The restore or import into %s did not finish, or its files have been damaged since. Move that folder elsewhere, and fill it again."
                         .formatted(path.getParent()));
@@ -237,7 +247,8 @@ public final class RestoreMark {
 
     public StartupException unfinishedPromotion() {
         return new StartupException(
-                "The promotion of %s did not finish. Run 'kestrel promote' on it again.".formatted(path.getParent()));
+                "The promotion of %s did not finish, or its files have been damaged since. Run 'kestrel promote' on it again."
+                        .formatted(path.getParent()));
     }
 
     public void remove() {
@@ -246,7 +257,7 @@ public final class RestoreMark {
             Files.deleteIfExists(path.resolveSibling(OpeningRules.WANTED));
             Files.deleteIfExists(path.resolveSibling(OpeningRules.PLEDGED));
             lostEnd.clear();
-            Files.deleteIfExists(idPath);
+            for (Path idPath : idPaths) Files.deleteIfExists(idPath);
             Files.deleteIfExists(copyPath);
             Files.deleteIfExists(path);
         } catch (IOException e) {
