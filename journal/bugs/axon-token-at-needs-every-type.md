@@ -13,3 +13,4 @@
 | Search the types that the engine has streamed | Axon asks for a first token before it streams, and another processor's types give a token that is too early. |
 | A token that holds the time, and is resolved by `stream` | Axon compares tokens before that, to tell replays. |
 | A node's call that gives the position of a time | It would work, and is the one left to try. It shows a scoped token when events outside its scope were committed, and the search would stay for nodes of `d09e3105`. It was not built. |
+| That call, over the token's own types alone | It would show nothing else. But the index finds whole types, so under a prefix the node would have to read past other events without bound. |

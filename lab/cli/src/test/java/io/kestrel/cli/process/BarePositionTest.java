@@ -127,6 +127,18 @@ class BarePositionTest extends RealProcessTest {
         assertThat(answer).isInstanceOf(AppendResult.Invalid.class);
     }
 
+    /** To the node, and to the paying client, this is the case above. Any fix of that must keep this working. */
+    @Test
+    void afterARestoreOneServerPaysForAHoldThatAnotherHasMadeSince() {
+        restoreToPositionOne(() -> {});
+        long heldAt = committed(client().append(Append.of(Event.of("SeatHeld", "seat:A1"))))
+                .last()
+                .value();
+
+        committed(client().append(Append.of(Event.of("SeatPaid", "seat:A1"))
+                .onlyIf(Clause.noneAfter(Query.tagged("seat:A1"), Position.of(heldAt)))));
+    }
+
     /** Returns the history that was left. */
     private String restoreToPositionOne(Runnable afterTheBackup) {
         start(1);
