@@ -22,6 +22,10 @@ token is replaced. So a token's line says which keys are its service's, with `--
 first to use one. A key that has been used stays global. That costs a fresh look-up for another's key, and nothing while
 no keys are reserved. `ScopeLeaksTest.onlyItsOwnersCanUseUpAReservedKeyButAnyTokenCanResend` fails if the option is ignored.
 
+`explain` skipped that guard, and told a writer that an append with a reserved key would commit. Found by reading. It now refuses as the append does.
+`aWriterIsNotToldThatAnAppendWithAnothersKeyWouldCommit` was seen to fail. A reader is still told how it would fare for the key's owner. `--append-types`
+stays unchecked there, since `d09e3105` lets any token explain any type.
+
 **The balance of a guessed limit.** A token that guessed the key, tag and bound of another's declined limit saw its balance.
 Keeping the limit's types in the log would not help keys that are closed already. Comparing the stored balance with that of
 the sender's own limit would let it try numbers. So it is shown only the latter, at the same position (`OwnBalance`), which

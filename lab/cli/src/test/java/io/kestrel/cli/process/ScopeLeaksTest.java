@@ -91,6 +91,29 @@ class ScopeLeaksTest extends SecureProcessTest {
     }
 
     @Test
+    void aWriterIsNotToldThatAnAppendWithAnothersKeyWouldCommit() {
+        String ofTheMailer = startWithAMailer();
+        String ofTheShop = addToken("shop", "append", "--own-keys", "order-*");
+        String ofAReader = addToken("desk", "read");
+
+        assertThat(explainAMail(ofTheMailer)).contains("is reserved for other tokens");
+        for (String token : List.of(ofTheShop, ofAReader))
+            assertThat(explainAMail(token)).contains("\"wouldBe\":\"committed\"");
+        committed(clientWith(() -> ofTheShop)
+                .append(Append.of(Event.of("MailSent")).withKey("order-17")));
+        assertThat(explainAMail(ofTheMailer)).contains("\"wouldBe\":\"duplicate\"");
+    }
+
+    private String explainAMail(String token) {
+        return https(
+                        "POST /v1/explain?timeoutMillis=60000",
+                        token,
+                        "{\"events\":[{\"type\":\"MailSent\"}],\"key\":\"order-17\"}",
+                        HttpResponse.BodyHandlers.ofString())
+                .body();
+    }
+
+    @Test
     void aGuessedLimitShowsNoBalanceOfOtherTypesButAResendWithANewTokenGetsItsOwn() {
         String ofTheMailer = startWithAMailer();
         String ofAShop = addToken("shop", "append", "--read-types", "Debt*");

@@ -64,6 +64,12 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
     CompletableFuture<DryRun> dryRun(FlatGroup append, boolean receiptHolds) {
         ScopeCheck.requireQueries(permit, append);
         CompletableFuture<DryRun> run = admission.store().dryRun(append, receiptHolds, caller);
+        // A reader asks how the append would fare for whoever may send it.
+        if (permit.token().grants(Grant.APPEND) && permit.token().isAnothersKey(append.text(append.key(0))))
+            run = run.thenApply(found -> {
+                requireUsed(found.key());
+                return found;
+            });
         return permit.readsEverything()
                 ? run
                 : run.thenCompose(found -> shown(found.key())
@@ -109,14 +115,15 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
             String key = group.text(group.key(member));
             if (!permit.token().isAnothersKey(key)) continue;
             checked = checked.thenCompose(_ -> admission.store().lookUp(key, Consistency.FRESH, caller))
-                    .thenAccept(found -> {
-                        if (found.committed() == null && found.declined() == null)
-                            throw permit.forbid(
-                                    "key",
-                                    "is reserved for other tokens; use another, or give this token the same --own-keys");
-                    });
+                    .thenAccept(this::requireUsed);
         }
         return checked;
+    }
+
+    private void requireUsed(KeyLookup anothersKey) {
+        if (anothersKey.committed() == null && anothersKey.declined() == null)
+            throw permit.forbid(
+                    "key", "is reserved for other tokens; use another, or give this token the same --own-keys");
     }
 
     private CompletableFuture<Void> requireConsumersOf(FlatGroup group) {
