@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import javax.sql.DataSource;
 import org.hibernate.Session;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -60,7 +59,7 @@ class SpringHandlersTest {
     private static LocalCluster cluster;
     private static KestrelClient client;
 
-    private final DataSource database = new DriverManagerDataSource(postgres.newDatabase());
+    private final DriverManagerDataSource database = new DriverManagerDataSource();
     private final JdbcTemplate jdbc = new JdbcTemplate(database);
     private final LocalContainerEntityManagerFactoryBean unit = new LocalContainerEntityManagerFactoryBean();
     private final GenericApplicationContext application = new GenericApplicationContext();
@@ -107,6 +106,7 @@ class SpringHandlersTest {
 
     @BeforeEach
     void startHibernate() {
+        database.setUrl(postgres.newDatabase());
         jdbc.execute("CREATE TABLE fans (name VARCHAR PRIMARY KEY)");
         unit.setDataSource(database);
         unit.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
