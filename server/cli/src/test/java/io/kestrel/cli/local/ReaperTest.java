@@ -46,6 +46,7 @@ class ReaperTest {
 
     /** Prints the id of a node's process, and keeps it from the reaper until its own input ends. */
     static final class Parent {
+        @SuppressWarnings("LockOnNonEnclosingClassLiteral") // No other way stops it between the two steps.
         public static void main(String[] arguments) throws IOException {
             LocalNode node = LocalCluster.prepare(ClusterOptions.in(Path.of(arguments[0])))
                     .nodes()
