@@ -26,5 +26,18 @@ unseated leaders that were committing. Now one question must be large, and the a
 
 **Cost.** Up to 100 kB a second to each voter while questions are slow. A leader whose calls
 no voter answers for 0.9 s gives way. A path that loses only packets of over 10 kB is not noticed, nor one that
-loses only jumbo frames while calls of 1,500 bytes pass, nor one on which only bundles of small questions hang.
+loses only jumbo frames while calls of 1,500 bytes pass.
 `UnfitLeaderTest.alsoIfOnlyQuestionsThatAreLargerThanAProbeAreLost` is expected to fail.
+
+## Bundles of small questions
+
+Those hung too, and brought no probe. A question now counts with the size of the largest call that it has gone out in. So, unlike in the second try, no probe is larger than something
+that the link has been asked to carry. `UnfitLeaderTest.alsoWhenOnlyItsBundlesOfSmallQuestionsAreLost` was seen to fail.
+
+On real processes, 60 clients of 1 kB got 65 commits in 12 s under such a leader. Now it gives way, commits resume after 2.2 s, and they get over 7,000.
+Connections of 125 kB/s that small appends keep full carry about 6% fewer. With 300 clients of 1.3 kB they had two elections and a pause of 1.6 s, where the leader had stayed through one of 5 s.
+
+## A probe that shrank
+
+It was padded with zeros, and requests of over 2 KiB to another machine are compressed. So off loopback it passed where the question did not. Reading found that, and so did an independent
+check of leader health, with network namespaces. The padding is now random. `ConfirmerTest.aLargeProbeStaysLargeOnTheWire` was seen to fail.

@@ -155,6 +155,24 @@ class UnfitLeaderTest {
         });
     }
 
+    @Test
+    void alsoWhenOnlyItsBundlesOfSmallQuestionsAreLost() throws ReflectiveOperationException {
+        mostPassingBytes = 1500;
+        KestrelNode sick = leader();
+        for (KestrelNode follower : nodes) {
+            if (!follower.equals(sick)) loseLargeQuestionsTo(follower);
+        }
+        Group small = Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[1000]))));
+
+        await(() -> {
+            List<CompletableFuture<List<AppendResult>>> crowd = new ArrayList<>();
+            for (int buyer = 0; buyer < 40; buyer++)
+                crowd.add(sick.store().append(small, Caller.within(buyer, Duration.ofMillis(500))));
+            crowd.forEach(CompletableFuture::join);
+            return !leader().equals(sick);
+        });
+    }
+
     /** Expected to fail. */
     @Test
     void alsoIfOnlyQuestionsThatAreLargerThanAProbeAreLost() throws ReflectiveOperationException {

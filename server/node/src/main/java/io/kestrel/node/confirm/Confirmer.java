@@ -109,9 +109,10 @@ final class Confirmer {
 
     private void call(List<OpenQuestion> questions, ChainHead indexed) {
         var answered = opinionsOf(questions, indexed);
-        long bytes = answered.isDone()
+        int bytes = answered.isDone()
                 ? 0
-                : questions.stream().mapToLong(OpenQuestion::bytes).sum();
+                : questions.stream().mapToInt(OpenQuestion::bytes).sum();
+        for (OpenQuestion question : questions) question.callBytes = Math.max(question.callBytes, bytes);
         Kind kind = Kind.of(questions.getFirst());
         addUnanswered(kind, bytes);
         var _ = answered.whenCompleteAsync(

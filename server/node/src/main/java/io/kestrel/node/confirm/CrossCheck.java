@@ -38,7 +38,7 @@ public final class CrossCheck implements AutoCloseable {
     /** Now and then all are asked, so that the nearest comes to be preferred. */
     private static final long BETWEEN_RACES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A large question that has waited this long brings probes no larger than itself. Its caller may not wait until it is overdue. */
+    /** A question that has waited this long after a large call brings probes no larger than that. Its caller may not wait until it is overdue. */
     private static final long UNTIL_PROBES_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     /** Longer than a leader may stall. They must end, since one that is lost holds up the small questions behind it. */
@@ -207,7 +207,7 @@ public final class CrossCheck implements AutoCloseable {
         open.removeIf(question -> question.confirmed.isDone());
         int largestBytes = open.stream()
                 .filter(question -> nowNanos - question.openedNanos > UNTIL_PROBES_NANOS)
-                .mapToInt(OpenQuestion::bytes)
+                .mapToInt(question -> question.callBytes)
                 .max()
                 .orElse(0);
         boolean largeOnesWait = largestBytes >= Confirmer.LEAST_LARGE_BYTES;

@@ -50,6 +50,9 @@ final class OpenQuestion {
     /** Whether the first voter's answer has left it open. */
     boolean isForAll;
 
+    /** Of the largest call that it needs or has gone out in. Small questions travel in bundles. */
+    int callBytes;
+
     private final FlatGroup group;
     private final long asOf;
     private final FindingsDigest digest;
@@ -64,6 +67,7 @@ final class OpenQuestion {
         this.rules = findings.rules();
         this.caller = caller;
         this.isQuick = group.length() <= MOST_QUICK_BYTES;
+        this.callBytes = group.length();
     }
 
     int bytes() {

@@ -18,6 +18,8 @@ import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
 import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -56,6 +59,17 @@ class ConfirmerTest {
             assertThat(answer(confirmer, question(GREEDY, true))).isEqualTo(Opinion.None.UNABLE);
             assertThat(answer(confirmer, question(MODEST, false))).isEqualTo(Opinion.None.UNABLE);
         }
+    }
+
+    /** Requests to another machine are compressed. */
+    @Test
+    void aLargeProbeStaysLargeOnTheWire() throws IOException {
+        byte[] probe = ConfirmRequest.largeProbe(10_000);
+
+        try (var packed = new DeflaterInputStream(new ByteArrayInputStream(probe))) {
+            assertThat(packed.readAllBytes().length).isGreaterThan(9_900);
+        }
+        assertThat(ConfirmRequest.decode(probe).parts()).isEmpty();
     }
 
     private Opinion answer(Confirmer confirmer, OpenQuestion question) throws InterruptedException {
