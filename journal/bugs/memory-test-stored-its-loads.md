@@ -19,3 +19,5 @@ index and the window happened not to grow. That also explains the second attempt
 
 **Options not taken.** Refusing the loads through a predecessor that never comes leaves the request untouched, but they would never be judged. The stall's copy of a request shares its queries with the
 original, and where the gateway keeps that too, the test errs on the strict side.
+
+On two busy cores the stall's own event was four times counted in the next case, which then took a second attempt. The stall now ends only once that event is stored.

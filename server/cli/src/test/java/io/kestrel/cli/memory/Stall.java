@@ -52,6 +52,7 @@ final class Stall implements InstantSource {
     private volatile CompletableFuture<Void> over = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<Void> stuck = new CompletableFuture<>();
     private volatile String key = "";
+    private CompletableFuture<?> answer = CompletableFuture.completedFuture(null);
 
     void begin(EventStore store) {
         key = Keys.next();
@@ -59,13 +60,16 @@ final class Stall implements InstantSource {
         over = new CompletableFuture<>();
         Group first = Group.of(Append.of(Event.of("Stall")).withKey(key));
         // It is answered only if it is refused.
-        while (!stuck.isDone())
-            CompletableFuture.anyOf(stuck, store.append(first, Caller.within(0, Duration.ofHours(1))))
-                    .join();
+        while (!stuck.isDone()) {
+            answer = store.append(first, Caller.within(0, Duration.ofHours(1)));
+            CompletableFuture.anyOf(stuck, answer).join();
+        }
     }
 
+    /** Returns once its own event is stored. */
     void end() {
         over.complete(null);
+        answer.join();
     }
 
     /** How many requests have reached the node so far. */
