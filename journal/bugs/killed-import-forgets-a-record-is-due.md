@@ -16,3 +16,8 @@ was never given. The guide now says to begin with the file that has the folder's
 **Test.** `ImporterTest.aSourceThatBeginsAfterTheLastEventIsRefusedOnlyIfACutLeftRecordsOut` cuts the power at each operation. Without the fix, folders with 64 and 129 keys of 150 took the later events.
 
 **Cost.** One small synced file for each sync of the log that has such an end. Not measured.
+
+## Review
+
+An independent check found two sound sources that were then refused. One began with the end of a follow-up, which does not say where it lies and so was taken before the debt was noted. In the other, such
+a line was wrong and was removed, but it had already ended its batch. A record that has come now counts, and an end is judged first. `aSourceThatBeginsWithTheEndOfAFollowUpIsTakenAfterARunThatFailedThere` failed for both.

@@ -323,7 +323,7 @@ public final class Importer implements AutoCloseable {
         }
         begun = true;
         position = after;
-        if (after == held && recordsDue.follow(folder.head())) sourceEnd.oweARecord();
+        if (after == held && !tookARecord && recordsDue.follow(folder.head())) sourceEnd.oweARecord();
         timestampMillis = after == 0 ? 0 : folder.log.event(after).timestampMillis();
     }
 
@@ -444,10 +444,12 @@ public final class Importer implements AutoCloseable {
     /** One that may end work shares a batch only with the events to which it is joined, so an export of this log has the same lines. */
     private void takeRecord(ControlRecord record, boolean joinsTheNext) {
         rules.apply(record);
+        List<ControlRecord> stored = new ArrayList<>(1);
+        if (record instanceof ControlRecord.FollowUpEnded end) followUps.end(end, stored::add);
+        else stored.add(record);
         boolean standsApart = joinsTheNext || SourceRecord.mayEndWork(record);
         if (isBatchFull() || (!joined && taken > positionBeforeBuilder && standsApart)) endBatch(true);
-        if (record instanceof ControlRecord.FollowUpEnded end) followUps.end(end, builder::add);
-        else builder.add(record);
+        stored.forEach(builder::add);
         if (begun && position >= held) records().add(record);
         endsInARecord = true;
         tookARecord = true;

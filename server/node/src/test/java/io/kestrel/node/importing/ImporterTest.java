@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 @SuppressWarnings("NullAway.Init")
@@ -183,6 +185,32 @@ class ImporterTest {
         }
         assertThat(keysWhenTaken).containsOnly(150L);
         assertThat(keysWhenRefused).isNotEmpty().doesNotContain(150L);
+    }
+
+    /** Such an end does not say where it lies, so it is taken before the source's first event shows where that begins. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceThatBeginsWithTheEndOfAFollowUpIsTakenAfterARunThatFailedThere(boolean wasABadLine) throws IOException {
+        FollowUp expiry = FollowUp.after(Duration.ofSeconds(1), Event.of("Released"));
+        List<SourceLine> first =
+                List.of(events(1, 1).getFirst(), events(2, 2).getFirst().followedBy(expiry));
+        Path path = root.resolve("n1");
+        if (wasABadLine) run(path, first);
+        try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                var importer = new Importer(folder, SETTINGS)) {
+            if (wasABadLine) {
+                assertThat(addAll(importer, List.of(end(99)))).contains("no pending follow-up");
+            } else {
+                assertThat(addAll(importer, first)).isNull();
+                assertThat(addAll(importer, List.of(new SourceLine.NothingNew(2, SourceLine.Next.RECORD))))
+                        .isNull();
+            }
+            importer.save();
+        }
+
+        List<SourceLine> rest = new ArrayList<>(wasABadLine ? List.of() : List.of(end(2)));
+        rest.addAll(events(3, 4));
+        assertThat(run(path, rest).position()).isEqualTo(4);
     }
 
     private static SourceLine end(long position) {
