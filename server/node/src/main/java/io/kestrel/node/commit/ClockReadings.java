@@ -2,6 +2,7 @@ package io.kestrel.node.commit;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -9,7 +10,8 @@ import java.util.stream.LongStream;
 
 /**
  * What the other voters' clocks last showed. A reading moves on by the monotonic clock, so it is not disturbed when this
- * node's own clock jumps, and still counts while its voter is away. Thread-safe.
+ * node's own clock jumps, and still counts while its voter is away. The voters pass their readings on, so that one that has
+ * restarted meanwhile has the same median as the rest. Thread-safe.
  */
 final class ClockReadings {
     /** Within this, the node's own clock is better than a reading that has crossed the network. */
@@ -25,6 +27,9 @@ final class ClockReadings {
     }
 
     private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+    /** Of every voter: this process's own reading, or until there is one, the first that it was told. */
+    private final Map<String, Reading> known = new ConcurrentHashMap<>();
+
     private final LongSupplier loggedMillis;
 
     /** @param loggedMillis the log's newest timestamp */
@@ -33,11 +38,26 @@ final class ClockReadings {
     }
 
     void add(String voter, long millis, long atNanos) {
-        readings.put(voter, new Reading(millis, atNanos));
+        var reading = new Reading(millis, atNanos);
+        known.put(voter, reading);
+        readings.put(voter, reading);
+    }
+
+    /** Another voter's reading. It counts towards the median, but does not show that its voter is up. */
+    void addSecondHand(String voter, long millis, long atNanos) {
+        known.putIfAbsent(voter, new Reading(millis, atNanos));
+    }
+
+    /** What each of the other clocks in the median would show by now. */
+    Map<String, Long> all(long nowNanos) {
+        Map<String, Long> times = new TreeMap<>();
+        known.forEach((voter, reading) -> times.put(voter, reading.millisAt(nowNanos)));
+        return times;
     }
 
     void keepOnly(Collection<String> voters) {
         readings.keySet().retainAll(voters);
+        known.keySet().retainAll(voters);
     }
 
     /** How many of the other clocks show that time too, but for a drift. */
@@ -51,6 +71,10 @@ final class ClockReadings {
         return readings.size();
     }
 
+    int countWithSecondHand() {
+        return known.size();
+    }
+
     /**
      * This node's own time if that is near the median of all the clocks, and otherwise the median. Of two in the middle it
      * takes the earlier: a time that is too early does harm only while it lasts, and one that is too late until it has come.
@@ -59,7 +83,7 @@ final class ClockReadings {
     long correct(long ownMillis, long nowNanos) {
         long[] times = LongStream.concat(
                         LongStream.of(ownMillis),
-                        readings.values().stream().mapToLong(reading -> reading.millisAt(nowNanos)))
+                        known.values().stream().mapToLong(reading -> reading.millisAt(nowNanos)))
                 .sorted()
                 .toArray();
         long earlier = times[(times.length - 1) / 2];

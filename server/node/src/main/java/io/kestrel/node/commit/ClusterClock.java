@@ -75,6 +75,7 @@ public final class ClusterClock implements AutoCloseable {
     /** The latest time up to which another voter's machine is known to have been up. */
     private final AtomicLong measuredElsewhereUntil = new AtomicLong(ClockFile.NEVER);
 
+    private volatile boolean hasAcceptedAStep;
     private volatile boolean knowsTheOutages;
     private long roundsSinceConfirmed;
     private volatile boolean compared;
@@ -107,7 +108,7 @@ public final class ClusterClock implements AutoCloseable {
     public void start() {
         file.restore();
         if (own.setBackMillis() > 0 && file.hasAgreed())
-            leaps.recall(own.read().millis() + own.setBackMillis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            leaps.recall(own.read().millis() + own.setBackMillis(), monotonicMillis());
         if (file.followsAStepBack()) noteLeap();
         isUnmeasured = file.measuredUntil() != ClockFile.NOW;
         hasSeenEveryStep = !isUnmeasured && file.hasAgreed();
@@ -131,7 +132,17 @@ public final class ClusterClock implements AutoCloseable {
                 .flag(unmeasured)
                 .flag(isReliable())
                 .number(knowsTheOutages ? ClockFile.NOW : file.measuredUntil());
-        return file.outages().writeTo(out).toBytes();
+        file.outages().writeTo(out);
+        synchronized (leaps) {
+            out.number(leaps.beforeAStepBack(applied.head().timestampMillis(), millis(), monotonicMillis()));
+        }
+        readings.all(System.nanoTime())
+                .forEach((voter, millis) -> out.text(voter).number(millis));
+        return out.toBytes();
+    }
+
+    private static long monotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** Whether this clock has run on since the other voters' last agreed with it. */
@@ -171,8 +182,7 @@ public final class ClusterClock implements AutoCloseable {
 
     private void noteLeap() {
         synchronized (leaps) {
-            Outages leap = leaps.since(
-                    applied.head().timestampMillis(), millis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            Outages leap = leaps.since(applied.head().timestampMillis(), millis(), monotonicMillis());
             if (!leap.equals(Outages.NONE)) file.changeOutages(leap::and);
         }
     }
@@ -216,6 +226,7 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Completes once the next process would not hold the step back again. */
     private CompletableFuture<Void> acceptStep() {
+        hasAcceptedAStep = true;
         unheard.clear();
         own.accept();
         return CompletableFuture.runAsync(
@@ -300,8 +311,7 @@ public final class ClusterClock implements AutoCloseable {
         if (wasConfirmed) unheard.retainAll(ids);
         else unheard.addAll(ids);
         wasConfirmed |= lastChance;
-        CompletableFuture.allOf(
-                        others.stream().map(voter -> ask(voter, others.size())).toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(others.stream().map(voter -> ask(voter, ids)).toArray(CompletableFuture<?>[]::new))
                 .join();
         if (lastChance) {
             roundsSinceConfirmed++;
@@ -315,7 +325,7 @@ public final class ClusterClock implements AutoCloseable {
         return (wasConfirmed ? BETWEEN_ROUNDS : BETWEEN_FIRST_ROUNDS).toNanos();
     }
 
-    private CompletableFuture<Void> ask(Member voter, int others) {
+    private CompletableFuture<Void> ask(Member voter, List<String> others) {
         if (voter.peerAddress().isEmpty()) return CompletableFuture.completedFuture(null);
         long askedNanos = System.nanoTime();
         return network.call(voter.peerAddress(), PeerNetwork.Lane.CONTROL, PeerServices.CLOCK, READ, ASK_LIMIT)
@@ -337,10 +347,36 @@ public final class ClusterClock implements AutoCloseable {
                         return;
                     if (holdsBack) othersHoldingBack.add(voter.id());
                     else othersHoldingBack.remove(voter.id());
-                    readings.add(voter.id(), millis, nowNanos);
-                    if (isUnmeasured ? readings.count() == others : 2 * readings.count() >= others) compared = true;
+                    addReadings(voter.id(), millis, in, others, nowNanos);
+                    if (isUnmeasured ? readings.count() == others.size() : 2 * readings.count() >= others.size())
+                        compared = true;
                 })
                 .exceptionally(_ -> null);
+    }
+
+    /** @param rest of the voter's answer, after its outages */
+    private void addReadings(String voter, long millis, Decoder rest, List<String> others, long nowNanos) {
+        // Under this lock, nobody looks for a leap between a reading and its explanation.
+        synchronized (leaps) {
+            boolean couldStamp = 2 * readings.count() >= others.size();
+            int clocks = readings.countWithSecondHand();
+            readings.add(voter, millis, nowNanos);
+            long beforeAStepBack = rest.hasMore() ? rest.number() : 0;
+            if (beforeAStepBack != 0 && Math.abs(millis - millis()) <= SteadyClock.LARGE_STEP_MILLIS)
+                leaps.recall(beforeAStepBack, monotonicMillis());
+            // Only a voter itself can say whether it has measured a time that is later than both of these.
+            long latestMillis = Math.max(millis, own.read().millis()) + SteadyClock.LARGE_STEP_MILLIS;
+            while (rest.hasMore()) {
+                String third = rest.text();
+                long itsMillis = rest.number();
+                if (others.contains(third) && itsMillis <= latestMillis)
+                    readings.addSecondHand(third, itsMillis, nowNanos);
+            }
+            // No time has passed if one more clock moves the median. But the leap to a confirmed step must count.
+            boolean hasAStep = own.read().heldBackMillis() > 0 || hasAcceptedAStep || !othersHoldingBack.isEmpty();
+            if (couldStamp && readings.countWithSecondHand() > clocks && !hasAStep)
+                leaps.recall(millis(), monotonicMillis());
+        }
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.kestrel.node.commit;
 import io.kestrel.node.followup.Outages;
 
 /**
- * Notices when a step back of the clocks is undone. That is not held back, so the log's time leaps, and a hold that was made
- * meanwhile has not lasted through the leap.
+ * Notices when a step back of the clocks is undone, or a slow clock is outvoted at last. Neither is held back, so the log's time
+ * leaps, and a hold that was made meanwhile has not lasted through the leap.
  */
 final class TimeLeaps {
     /** The voters' median can move by as much when nothing is wrong. */
@@ -17,6 +17,12 @@ final class TimeLeaps {
     /** The clocks have shown this time, or would have by now. */
     void recall(long millis, long monotonicMillis) {
         highestOffsetMillis = Math.max(highestOffsetMillis, millis - monotonicMillis);
+    }
+
+    /** While the log's time stands still, what the clocks would show without their step back. Otherwise zero. */
+    long beforeAStepBack(long loggedMillis, long votersMillis, long monotonicMillis) {
+        if (votersMillis >= loggedMillis - LEAST_MILLIS) return 0;
+        return monotonicMillis + Math.max(highestOffsetMillis, votersMillis - monotonicMillis);
     }
 
     /** @param loggedMillis the log's time, read before the voters' */
