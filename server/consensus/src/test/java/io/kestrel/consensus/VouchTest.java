@@ -171,6 +171,41 @@ class VouchTest {
         }
     }
 
+    /** It knows nobody to ask, and those who call it have a leader, and so ask nobody. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterThatWasAwayFollowsAlsoIfAllThatItKnewHaveBeenReplacedSince(boolean hasAStaleEvent) {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("a");
+            cluster.assertAllHold("a");
+            TestNode away = cluster.leader();
+            List<TestNode> left = cluster.others(away);
+            left.forEach(TestNode::kill);
+            if (hasAStaleEvent) {
+                away.offer("never committed");
+                cluster.await("it to be stored", () -> away.log().head().position() == 2);
+            }
+            away.kill();
+            left.forEach(TestNode::start);
+            cluster.vouchFor(left);
+            for (TestNode old : left) {
+                TestNode newcomer = cluster.newNode();
+                newcomer.nameVoters(cluster.running());
+                newcomer.start();
+                HistoryTest.change(
+                        cluster,
+                        () -> cluster.leader().consensus().replaceVoter(old.id, newcomer.id, newcomer.address));
+                old.kill();
+            }
+            cluster.commit("b");
+
+            away.start().changeHistory();
+
+            cluster.awaitAllConfirmed();
+            cluster.assertAllHold("a", "b");
+        }
+    }
+
     /** Its new process has not agreed to that history, which cannot commit without it. */
     @Test
     void aVoterWithAStaleEventThatRebootsInTheMiddleOfAVouchNeedsOnlyAnotherVouch() {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a voter's disk is from another history than its cluster's. Such nodes refuse each other anyway, so
- * this only decides who stops and says why. Only the voters that this node's own log names are asked: machines that have
+ * this only decides who stops and says why. Only the voters that this node's own log names can stop it: machines that have
  * left the cluster may be in use for another.
  */
 public final class HistoryFence {
@@ -95,11 +95,31 @@ public final class HistoryFence {
     /** Blocks until {@code voters} and the {@link #unknownVoters} have answered or failed, or one answer is {@code enough}. */
     List<HistoryStatus> ask(
             HistoryStatus own, Collection<String> voters, Duration limit, Predicate<HistoryStatus> enough) {
+        Stream<String> asked = Stream.concat(voters.stream(), unknownVoters().stream());
+        return askAt(reachable(own.history()), asked, own, limit, enough);
+    }
+
+    /**
+     * A voter that was away may know none of today's voters. Those that call it count only if their history has taken over this one's
+     * log, so no other cluster can stop this node or draw it away.
+     *
+     * @param callers by id, the addresses of voters that this node does not know
+     */
+    List<HistoryStatus> askSuccessorsAmong(Map<String, String> callers, HistoryStatus own, Duration limit) {
+        return askAt(callers, callers.keySet().stream(), own, limit, _ -> false).stream()
+                .filter(peer -> peer.hasCommitted() && peer.descendsFrom(own.history()))
+                .toList();
+    }
+
+    private List<HistoryStatus> askAt(
+            Map<String, String> reachable,
+            Stream<String> voters,
+            HistoryStatus own,
+            Duration limit,
+            Predicate<HistoryStatus> enough) {
         List<HistoryStatus> answers = new CopyOnWriteArrayList<>();
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Map<String, String> reachable = reachable(own.history());
-        CompletableFuture<?>[] calls = Stream.concat(voters.stream(), unknownVoters().stream())
-                .distinct()
+        CompletableFuture<?>[] calls = voters.distinct()
                 .filter(peer -> !peer.equals(own.id()) && reachable.containsKey(peer))
                 .map(peer -> network.callAcrossHistories(
                                 Objects.requireNonNull(reachable.get(peer)),

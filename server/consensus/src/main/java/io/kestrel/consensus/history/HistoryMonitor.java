@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -160,12 +161,14 @@ public final class HistoryMonitor {
                 request, ownStatus() instanceof HistoryStatus own ? own.lineage() : null, subject.log());
     }
 
-    private HistoryView compared(HistoryView view) {
+    private HistoryView compared(HistoryView view, Map<String, String> strangers) {
         Map<UUID, Boolean> keptBy = new HashMap<>();
         for (HistoryStatus peer : view.toCompareWith()) {
             String address = fence.reachable(view.own().history())
                     .getOrDefault(
-                            peer.id(), network.votersCallingWith(peer.history()).get(peer.id()));
+                            peer.id(),
+                            network.votersCallingWith(peer.history())
+                                    .getOrDefault(peer.id(), strangers.get(peer.id())));
             if (address == null || keptBy.containsKey(peer.history())) continue;
             KeptBatches.ask(network, address, peer.history(), view.head(), ASK_LIMIT)
                     .ifPresent(kept -> keptBy.put(peer.history(), kept));
@@ -194,6 +197,7 @@ public final class HistoryMonitor {
         vouching.releaseVoidPledges();
         List<HistoryStatus> called = new ArrayList<>();
         callers.drainTo(called);
+        Map<String, String> strangers = network.takeRefusedVoters();
         // An ordinary election is over within a round, and is left alone.
         boolean hasLeader = subject.hasLeader();
         boolean led = hasLeader || hadLeader;
@@ -211,8 +215,11 @@ public final class HistoryMonitor {
             return Optional.empty();
         }
         Voters voters = subject.voters();
-        List<HistoryStatus> answers = fence.ask(
-                before, led ? List.of() : fence.reachable(before.history()).keySet(), ASK_LIMIT, _ -> false);
+        Set<String> known = fence.reachable(before.history()).keySet();
+        List<HistoryStatus> answers =
+                new ArrayList<>(fence.ask(before, led ? List.of() : known, ASK_LIMIT, _ -> false));
+        strangers.keySet().removeAll(known);
+        if (!led) answers.addAll(fence.askSuccessorsAmong(strangers, before, ASK_LIMIT));
         // First, since the status has the seal's floor only once that has been read.
         Seen seen = subject.seen();
         if (!(ownStatus() instanceof HistoryStatus own)) return Optional.empty();
@@ -224,12 +231,14 @@ public final class HistoryMonitor {
                 Stream.concat(answers.stream(), called.stream()).anyMatch(peer -> peer.descendsFrom(own.history()));
         if (seen == null && hasGoneOn && System.nanoTime() - startedNanos < AWAITS_THE_SEAL.toNanos())
             return Optional.empty();
-        HistoryView whole = compared(new HistoryView(own, subject.log().head(), voters, answers, called)
-                .withWord(vouching.hasWord())
-                .havingEntered(subject.departure().entered())
-                .besideASibling());
+        HistoryView whole = compared(
+                new HistoryView(own, subject.log().head(), voters, answers, called)
+                        .withWord(vouching.hasWord())
+                        .havingEntered(subject.departure().entered())
+                        .besideASibling(),
+                strangers);
         boolean cuts = whole.isBarredByAVouch();
-        HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen)) : whole;
+        HistoryView view = cuts && seen != null ? compared(whole.keepingOnly(seen), strangers) : whole;
         long cutAfter = cuts && seen != null ? view.own().lastEntry().index() : HistoryChange.NO_CUT;
         awaitsComparison = !view.toCompareWith().isEmpty();
         shutOut = whole.joinsASiblingOnAWord()

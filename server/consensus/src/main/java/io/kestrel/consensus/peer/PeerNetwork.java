@@ -24,7 +24,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -54,6 +57,8 @@ public final class PeerNetwork implements AutoCloseable {
     private static final int MAX_INCOMING = Math.clamp(mostOpenFiles() / 16, 64, 4096);
     /** Each costs a thread until it has introduced itself, or the silence limit ends it. */
     private static final int MAX_STRANGERS = Math.min(256, MAX_INCOMING / 2);
+
+    private static final int MAX_REFUSED_VOTERS = 64;
 
     /** Each has megabytes of answers waiting to be sent, and read replicas may start by the hundred. The rest try later. */
     static final int MAX_COPYING_REPLICAS = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 32);
@@ -101,6 +106,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final StrangerLimit strangers = new StrangerLimit(MAX_STRANGERS);
     private final Set<InboundConnection> copyingReplicas = new HashSet<>();
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
+    private final BlockingQueue<Member> refusedVoters = new ArrayBlockingQueue<>(MAX_REFUSED_VOTERS);
     private final HostChoice hostChoice = new HostChoice();
     private final LongAdder sentBytes = new LongAdder();
     private volatile @Nullable UUID history;
@@ -313,6 +319,13 @@ public final class PeerNetwork implements AutoCloseable {
                 .collect(Collectors.toMap(Member::id, Member::peerAddress, (first, _) -> first));
     }
 
+    /** By id, the addresses of voters that have called with another history since this was last asked. Some may be left out. */
+    public Map<String, String> takeRefusedVoters() {
+        Map<String, String> addresses = new TreeMap<>();
+        while (refusedVoters.poll() instanceof Member voter) addresses.put(voter.id(), voter.peerAddress());
+        return addresses;
+    }
+
     /** What the node at this address could speak and read when this one last connected to it. */
     public @Nullable Versions versionsAt(String peerAddress) {
         Hello hello = heardAt.get(peerAddress);
@@ -426,7 +439,14 @@ public final class PeerNetwork implements AutoCloseable {
         try {
             connection.run(hello(history, Lane.CALLS), peer -> {
                 strangers.leave(connection);
-                if (objectionTo(peer) instanceof String objection) return objection;
+                if (objectionTo(peer) instanceof String objection) {
+                    if (isForeign(peer)
+                            && peer.cluster().equals(cluster())
+                            && peer.member().voter()) {
+                        var _ = refusedVoters.offer(peer.member());
+                    }
+                    return objection;
+                }
                 boolean copies = peer.lane() == Lane.FILES && !peer.member().voter();
                 return copies && !admitCopyingReplica(connection) ? "too many read replicas are copying files" : null;
             });
