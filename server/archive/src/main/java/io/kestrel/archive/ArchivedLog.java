@@ -157,10 +157,26 @@ public final class ArchivedLog {
     /** Keeps releases that cannot read this format from taking the entries for their own. It must come before any such entry. */
     public void markFormat(int format) throws IOException {
         if (format <= markedFormat) return;
-        String name = CheckedName.of(NEEDS_FORMAT + format);
-        if (!ends.list("", found -> found, found -> found.compareTo(name) >= 0).contains(name))
-            ends.put(name, ByteSource.of(new byte[0]), 0);
+        if (!needsFormat(format)) ends.put(nameOfFormat(format), ByteSource.of(new byte[0]), 0);
         markedFormat = format;
+    }
+
+    /** What a reader of the entries must know, though no batch may say so. It is the oldest format if none was marked. */
+    public int neededFormat() throws IOException {
+        for (int format = EntryFormat.NEWEST; format >= EntryFormat.EXTENDED_RECORDS; format--) {
+            if (needsFormat(format)) return format;
+        }
+        return EntryFormat.OLDEST;
+    }
+
+    private boolean needsFormat(int format) throws IOException {
+        String name = nameOfFormat(format);
+        return ends.list("", found -> found, found -> found.compareTo(name) >= 0)
+                .contains(name);
+    }
+
+    private static String nameOfFormat(int format) {
+        return CheckedName.of(NEEDS_FORMAT + format);
     }
 
     /** 0 if no end has been marked. */

@@ -157,6 +157,7 @@ class RestoreDefaultsTest extends PromotionFixture {
         String place = isTheArchive ? archiveFolder().toString() : backup();
         sellAndSave("A1");
         byThePreviousRelease(place, "four");
+        assertThat(formatOfARestoreOf(place, "held")).isEqualTo(4);
 
         cluster.stopAll();
         Files.writeString(settings, "");
@@ -171,6 +172,15 @@ class RestoreDefaultsTest extends PromotionFixture {
         assertThatThrownBy(() -> byThePreviousRelease(place, "five")).hasMessageContaining("entry-format-5");
         assertThat(dir.resolve("five")).doesNotExist();
         restore(place, "own", "--nodes", "1");
+        assertThat(formatOfARestoreOf(place, "moved"))
+                .as("what keeps that release from starting on the folder")
+                .isEqualTo(5);
+    }
+
+    private int formatOfARestoreOf(String place, String folder) {
+        Path data = dir.resolve(folder);
+        CommandRun.of("restore", place, "--data", data.toString()).succeeded();
+        return FormatFile.inspect(data, EntryFormat.NEWEST).format();
     }
 
     /** Expected to fail: that command copies batches as they come, and writes no mark of their format. */

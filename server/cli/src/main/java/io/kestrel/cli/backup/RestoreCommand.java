@@ -14,11 +14,13 @@ import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.backup.BackupManifest;
 import io.kestrel.log.backup.BackupReader;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
@@ -195,6 +197,8 @@ public final class RestoreCommand implements Runnable {
             var index = new IndexRestorer(archive.indexes(), output::note);
             point.read(
                     archive.log(), consumer.andThen(index::add), mayLoseRules() ? RulesChoice::requireNoRuleIn : null);
+            // Afterwards, since the format may move meanwhile. No node starts on the folder before it is finished.
+            FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(archive.log().neededFormat());
             job.again("fetching and checking the index of " + folder);
             return index.installIn(folder);
         };
