@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +94,25 @@ class ImportTest extends RealProcessTest {
         assertThat(client().append(sale("99", "ada"))).isInstanceOf(AppendResult.Conflict.class);
         committed(client().append(sale("new", "ada")));
         assertThat(logOfEveryNode()).hasSize(160_001);
+    }
+
+    /** Each record between two appends ends a batch, so these batches are as small as they can be. */
+    @Test
+    void aSmallHeapTakesSalesThatAlternateWithRecords() throws IOException {
+        Terminal terminal = closedAfterwards(new Terminal(dir));
+        terminal.export("_JAVA_OPTIONS", "-Xmx64m");
+        String pair = """
+                {"timestamp":"2024-05-17T09:30:00Z","type":"SeatSold","tags":["seat:%1$d"]}
+                {"keyClosed":"rival-%1$d","declined":{"abandoned":true,"position":%1$d}}
+                """;
+        Files.writeString(
+                dir.resolve("history"),
+                IntStream.rangeClosed(1, 30_000).mapToObj(pair::formatted).collect(Collectors.joining()));
+
+        CommandRun run = terminal.start("kestrel import history --data n1 --expect 30000")
+                .awaitEnd();
+
+        assertThat(run.succeeded().err()).contains("Closed keys: 30,000");
     }
 
     @Test

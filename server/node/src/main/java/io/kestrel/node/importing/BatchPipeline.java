@@ -22,6 +22,9 @@ final class BatchPipeline implements AutoCloseable {
     private static final int MOST_IN_FLIGHT = 4;
     private static final long LOOK_MILLIS = 100;
 
+    /** The objects that even a batch of one line takes on its way. */
+    private static final int OVERHEAD_BYTES = 1024;
+
     private final ImportFolder folder;
     private final EventIndex index;
     private final RecordsDue recordsDue;
@@ -53,7 +56,7 @@ final class BatchPipeline implements AutoCloseable {
     void add(BatchBuilder batch, boolean aRecordFollows) {
         beforeARecord.set(gathered.size(), aRecordFollows);
         gathered.add(batch);
-        gatheredBytes += batch.sizeBytes();
+        gatheredBytes += batch.sizeBytes() + OVERHEAD_BYTES;
         if (gatheredBytes < folder.options.bytesPerSync()) return;
         send();
         while (inFlight.size() > MOST_IN_FLIGHT) await(inFlight.remove());

@@ -3,7 +3,6 @@ package io.kestrel.node.importing;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
-import io.kestrel.log.batch.BatchBuilder;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.LogEntry;
@@ -45,10 +44,6 @@ final class ImportedLog {
         this.directory = directory;
         keptPath = directory.resolve("last-batch");
         kept = new CheckedFile(keptPath, FORMAT_VERSION);
-    }
-
-    static BatchBuilder newBatchAfter(long position) {
-        return new BatchBuilder(position, BATCH_BYTES + BATCH_BYTES / 16);
     }
 
     /** Puts the short batch back, if a run ended after taking it out and before writing the one that replaces it. */

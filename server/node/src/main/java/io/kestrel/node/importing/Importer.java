@@ -130,7 +130,7 @@ public final class Importer implements AutoCloseable {
         recordsDue = folder.recordsDue();
         reachedNewEvents = held == 0;
         positionBeforeBuilder = folder.batches.endOfFullBatches().position();
-        builder = ImportedLog.newBatchAfter(positionBeforeBuilder);
+        builder = new BatchBuilder(positionBeforeBuilder, 0);
         if (folder.batches.shortBatch() instanceof Batch last) {
             builder.reopen(last);
             endsInARecord = last.controlRecords().stream().anyMatch(record -> SourceRecord.portable(record) != null);
@@ -463,10 +463,12 @@ public final class Importer implements AutoCloseable {
     }
 
     private void endBatch(boolean aRecordFollows) {
+        // A batch may have one line, so the next gets no more room than the pipeline counts for this one.
+        int expectedBytes = builder.sizeBytes();
         pipeline.add(builder, aRecordFollows);
         endsInARecord = false;
         positionBeforeBuilder = taken;
-        builder = ImportedLog.newBatchAfter(taken);
+        builder = new BatchBuilder(taken, expectedBytes);
     }
 
     private void requireComplete(OptionalLong expected) {
