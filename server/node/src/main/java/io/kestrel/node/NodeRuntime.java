@@ -231,7 +231,7 @@ final class NodeRuntime implements AutoCloseable {
         ServingWatch serving = own(new ServingWatch(state, consensus, readIndex, config.onFatal()));
         if (!follows) own(new ColdIndexWatch(state, consensus, network, config.onFatal()));
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
-        var dealing = new Dealer.Host(consensus, state, workers, clock::millis);
+        var dealing = new Dealer.Host(consensus, state, workers, clock::millis, clock::outagesSoFar);
         ConsumerMonitor consumers = own(new ConsumerMonitor(state, config.clock()::millis, workers));
         store = new NodeStore(
                 appends,

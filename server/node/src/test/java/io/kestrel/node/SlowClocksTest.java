@@ -6,16 +6,24 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
+import io.kestrel.model.Nack;
+import io.kestrel.model.Query;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -92,6 +100,52 @@ class SlowClocksTest {
         nodes.clockErrors.clear();
 
         assertThat(hasLasted()).isTrue();
+    }
+
+    @Test
+    void norDoesItShortenANacksDelayUnderTheNextLeader() {
+        nodes.found();
+        Consumers consumers = nodes.node("n1").store().consumers();
+        nodes.sellThrough("n1", "seat:A1");
+        answerTo(() -> consumers.put(ConsumerDefinition.of("mail", Query.ALL), "key", ScriptedNode.caller()));
+        awaitAgreement(WholeNodes.VOTERS);
+        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, Duration.ofHours(-1)));
+        lead("n1");
+        letPass(HOLD);
+        await(() -> {
+            List<String> receipt = List.of(receive(consumers).receipt().token());
+            heldNanos = System.nanoTime();
+            return answerTo(() -> consumers.settle("mail", receipt, Nack.failed("down", HOLD), ScriptedNode.caller()))
+                    .isEmpty();
+        });
+
+        nodes.clockErrors.clear();
+        letPass(Duration.ofMillis(1200));
+        lead("n2");
+
+        receive(consumers);
+        assertThat(System.nanoTime() - heldNanos)
+                .isGreaterThan(HOLD.minusSeconds(2).toNanos());
+    }
+
+    private static ConsumerMessage receive(Consumers consumers) {
+        List<ConsumerMessage> received = new ArrayList<>();
+        await(() -> received.addAll(answerTo(() -> consumers
+                .receive("mail", 1, Duration.ofSeconds(1), ScriptedNode.caller())
+                .messages())));
+        return received.getFirst();
+    }
+
+    private static <T> T answerTo(Supplier<T> call) {
+        List<T> answer = new ArrayList<>();
+        await(() -> {
+            try {
+                return answer.add(call.get());
+            } catch (UnavailableException _) {
+                return false;
+            }
+        });
+        return answer.getFirst();
     }
 
     /** @param restarted these are all down at once */

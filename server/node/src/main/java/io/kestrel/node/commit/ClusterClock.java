@@ -180,6 +180,11 @@ public final class ClusterClock implements AutoCloseable {
         return file.outages();
     }
 
+    /** Just after a start, one may still be missing. */
+    public Outages outagesSoFar() {
+        return outages() instanceof Outages all ? all : file.outages();
+    }
+
     private void noteLeap() {
         synchronized (leaps) {
             Outages leap = leaps.since(applied.head().timestampMillis(), millis(), monotonicMillis());

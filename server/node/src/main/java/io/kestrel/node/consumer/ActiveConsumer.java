@@ -3,6 +3,7 @@ package io.kestrel.node.consumer;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.followup.Outages;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
@@ -35,7 +36,9 @@ final class ActiveConsumer {
     private final ConsumerRows rows;
     private final ConsumerDefinition firstDefinition;
     private final Lock lock;
+    private final AppliedLog applied;
     private final LongSupplier clockMillis;
+    private final Supplier<Outages> outages;
     private final ChangeLog changes;
     private final BooleanSupplier writesFormat5;
     private final BooleanSupplier mayRunAlone;
@@ -60,6 +63,7 @@ final class ActiveConsumer {
             Lock lock,
             AppliedLog applied,
             LongSupplier clockMillis,
+            Supplier<Outages> outages,
             ChangeLog changes,
             BooleanSupplier writesFormat5,
             BooleanSupplier mayRunAlone) {
@@ -69,7 +73,9 @@ final class ActiveConsumer {
         this.rows = new ConsumerRows(consumer.id());
         this.firstDefinition = consumer.definition();
         this.lock = lock;
+        this.applied = applied;
         this.clockMillis = clockMillis;
+        this.outages = outages;
         this.changes = changes;
         this.finder = new MessageFinder(consumer.definition(), applied);
         this.unparked = changes.new Barrier();
@@ -78,8 +84,10 @@ final class ActiveConsumer {
 
     /** Hands its dispatcher's changes to the next batch. */
     void record(Dispatcher source) {
+        // Outages are in the log's time, which slow clocks are behind.
+        long nowMillis = Math.max(clockMillis.getAsLong(), applied.head().timestampMillis());
         List<OpenMessage> settled =
-                source.takeChanges(rows.writer(changes::add, writesFormat5.getAsBoolean(), clockMillis.getAsLong()));
+                source.takeChanges(rows.writer(changes::add, writesFormat5.getAsBoolean(), nowMillis));
         changes.onCommit(() -> {
             source.committed(settled);
             deal();
@@ -278,7 +286,7 @@ final class ActiveConsumer {
 
         @Override
         public List<StateChanges.Entry> page(long start) {
-            return rows.page(view, start, clockMillis.getAsLong());
+            return rows.page(view, start, clockMillis.getAsLong(), outages.get());
         }
 
         @Override

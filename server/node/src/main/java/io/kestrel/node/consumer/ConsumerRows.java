@@ -10,6 +10,7 @@ import io.kestrel.index.encoding.Varints;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.node.followup.Outages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -126,7 +127,7 @@ record ConsumerRows(long id) {
     }
 
     /** The open messages of the first page that begins here or later, in order. */
-    List<StateChanges.Entry> page(IndexView view, long from, long nowMillis) {
+    List<StateChanges.Entry> page(IndexView view, long from, long nowMillis, Outages outages) {
         List<StateChanges.Entry> entries = new ArrayList<>();
         byte[] pages = part('o');
         for (Row row : view.rows(join(pages, bytesOf(from)), endOf(pages), 1)) {
@@ -138,16 +139,20 @@ record ConsumerRows(long id) {
                         start + offset % StateChanges.PAGE_POSITIONS,
                         (int) (state / 2),
                         state % 2 == 1,
-                        offset < StateChanges.PAGE_POSITIONS ? OptionalLong.empty() : readDueNanos(in, nowMillis)));
+                        offset < StateChanges.PAGE_POSITIONS
+                                ? OptionalLong.empty()
+                                : readDueNanos(in, nowMillis, outages)));
             }
         }
         return entries;
     }
 
     /** Empty if it has passed. A clock that is behind the writer's can only make the delay begin again. */
-    private static OptionalLong readDueNanos(Varints.Reader in, long nowMillis) {
-        long passedMillis = Math.max(0, nowMillis - in.next());
-        long leftMillis = in.next() - passedMillis;
+    private static OptionalLong readDueNanos(Varints.Reader in, long nowMillis, Outages outages) {
+        long writtenMillis = in.next();
+        long delayMillis = in.next();
+        long dueMillis = outages.measuredDue(writtenMillis, writtenMillis + delayMillis);
+        long leftMillis = Math.min(delayMillis, dueMillis - nowMillis);
         return leftMillis <= 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMillis));

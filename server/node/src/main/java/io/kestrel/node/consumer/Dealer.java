@@ -16,6 +16,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.followup.Outages;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
@@ -61,8 +62,14 @@ public final class Dealer {
      * What the dealer needs of its node.
      *
      * @param clockMillis the voters' time, in which one wrong clock is outvoted
+     * @param outages the stretches of that time which do not count towards a delay
      */
-    public record Host(Consensus consensus, LocalState state, Workers workers, LongSupplier clockMillis) {}
+    public record Host(
+            Consensus consensus,
+            LocalState state,
+            Workers workers,
+            LongSupplier clockMillis,
+            Supplier<Outages> outages) {}
 
     private final Lock lock = new ReentrantLock();
     private final Host host;
@@ -392,6 +399,7 @@ public final class Dealer {
                         lock,
                         host.state().applied(),
                         host.clockMillis(),
+                        host.outages(),
                         changes,
                         () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS,
                         this::hasNoLoneAttemptOut));

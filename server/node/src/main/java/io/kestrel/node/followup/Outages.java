@@ -35,7 +35,7 @@ public record Outages(List<Span> spans) {
     }
 
     /** When as much time will have been measured as lies between these two. */
-    long measuredDue(long scheduledMillis, long dueMillis) {
+    public long measuredDue(long scheduledMillis, long dueMillis) {
         long due = dueMillis;
         for (Span span : spans) {
             if (span.fromMillis < due) due += Math.max(0, span.toMillis - Math.max(span.fromMillis, scheduledMillis));
