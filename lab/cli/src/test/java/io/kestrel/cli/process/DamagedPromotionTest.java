@@ -164,10 +164,18 @@ class DamagedPromotionTest extends PromotionFixture {
                         .endedWith(ExitCode.FAILED)
                         .err())
                 .contains("had given up");
+        if (!wasStopped) assertThatARehearsalChangesNothingOfThat(replica.dataDir());
         assertThat(promote(replica.dataDir(), STOPPED, "--revive", "--archive", second)
                         .endedWith(ExitCode.FAILED)
                         .err())
                 .contains("A restore replaced");
         promote(replica.dataDir(), STOPPED, "--revive", "--archive", first).succeeded();
+    }
+
+    private void assertThatARehearsalChangesNothingOfThat(Path leftBehind) {
+        Path rehearsed = dir.resolve("rehearsed");
+        Folders.copy(leftBehind, rehearsed);
+        promote(rehearsed, "--rehearsal").succeeded();
+        assertThat(promote(rehearsed, STOPPED).endedWith(ExitCode.FAILED).err()).contains("had given up");
     }
 }

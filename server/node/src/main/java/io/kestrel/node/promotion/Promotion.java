@@ -256,7 +256,8 @@ public final class Promotion implements AutoCloseable {
             mark.finish(log, Fork.promoting(replica.history(), tipOf(log), parentDead), replica.lineage());
             head = log.head();
         }
-        new SupersededMark(folder).remove();
+        // A rehearsal has not asked, and may be followed by a promotion in earnest.
+        if (parentDead) new SupersededMark(folder).remove();
         ReplicaRecord.retireIn(folder);
         return head;
     }

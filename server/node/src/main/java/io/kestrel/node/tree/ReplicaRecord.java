@@ -12,6 +12,7 @@ import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -54,9 +55,11 @@ public record ReplicaRecord(
         return new ReplicaRecord(cluster, node, next.history(), voters, next);
     }
 
-    /** Writes it where {@link #toPromote} reads. */
-    public void replaceIn(Path folder) {
+    /** Writes it where {@link #toPromote} reads, and leaves {@link #lastFollowedIn} as it was. */
+    public void replaceIn(Path folder) throws IOException {
+        FileTime followed = Files.getLastModifiedTime(pathIn(folder));
         currentIn(folder).write(toBytes());
+        Files.setLastModifiedTime(pathIn(folder), followed);
     }
 
     /** The file's time of modification, which {@link ReplicaFile#onFollowing} renews. A careless copy makes it later. */
