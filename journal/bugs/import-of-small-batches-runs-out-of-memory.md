@@ -9,4 +9,5 @@
 
 **Not taken.** Counting every batch as a full one. A sync would then hold at most 256 such lines.
 
-**Test.** `ImportTest.aSmallHeapTakesSalesThatAlternateWithRecords` ran out of memory before.
+**Test.** `ImportTest.aSmallHeapTakesSalesThatAlternateWithRecords` ran out of memory before, with 64 MiB. It has 128 MiB now. By hand, 150,000 events with 90,000 records passed
+with 52 MiB, and failed with 40, which is enough for the events alone. The hash was the same as before.

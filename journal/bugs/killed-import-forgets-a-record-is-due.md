@@ -13,6 +13,8 @@ the log. That needs no `more`, so it also holds for other stores' sources. The b
 **Left.** A run knows nothing of lines that it has not written. If it is killed before it has written any of a file's first records, and that file is then left out, nothing shows it, as with a file that
 was never given. The guide now says to begin with the file that has the folder's last event.
 
+The note is in a file of its own, so one that an earlier build of this format left in `source-end` is not read.
+
 **Test.** `ImporterTest.aSourceThatBeginsAfterTheLastEventIsRefusedOnlyIfACutLeftRecordsOut` cuts the power at each operation. Without the fix, folders with 64 and 129 keys of 150 took the later events.
 
 **Cost.** One small synced file for each sync of the log that has such an end. Not measured.

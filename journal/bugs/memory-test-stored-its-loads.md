@@ -17,6 +17,8 @@ index and the window happened not to grow. That also explains the second attempt
 
 **Test.** With the new condition and the old stall, both cases without keys fail in all five attempts.
 
+**Review.** An independent reading found the test at least as strict. A keyed load that is stored once would still pass in its second attempt, and five noisy attempts in a row would still fail.
+
 **Options not taken.** Refusing the loads through a predecessor that never comes leaves the request untouched, but they would never be judged. The stall's copy of a request shares its queries with the
 original, and where the gateway keeps that too, the test errs on the strict side.
 

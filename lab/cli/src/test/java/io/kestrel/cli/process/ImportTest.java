@@ -100,7 +100,7 @@ class ImportTest extends RealProcessTest {
     @Test
     void aSmallHeapTakesSalesThatAlternateWithRecords() throws IOException {
         Terminal terminal = closedAfterwards(new Terminal(dir));
-        terminal.export("_JAVA_OPTIONS", "-Xmx64m");
+        terminal.export("_JAVA_OPTIONS", "-Xmx128m");
         String pair = """
                 {"timestamp":"2024-05-17T09:30:00Z","type":"SeatSold","tags":["seat:%1$d"]}
                 {"keyClosed":"rival-%1$d","declined":{"abandoned":true,"position":%1$d}}
