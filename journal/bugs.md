@@ -149,6 +149,18 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A node of the training outlived its trainer](bugs/a-training-node-outlives-its-trainer.md)
 - [A leader stayed although no large append could be confirmed](bugs/leader-stays-whose-large-questions-hang.md)
 - [Two costs of the second voter's check, on bad links (open)](bugs/questions-on-narrow-links.md)
+- [A `@TransactionalEventListener` never ran for a view's handler](bugs/after-commit-listener-never-runs.md)
+- [A damaged `restore-id` dropped the rules and the ancestors](bugs/damaged-restore-id-drops-the-lineage.md)
+- [An import of small batches ran out of memory](bugs/import-of-small-batches-runs-out-of-memory.md)
+- [With Hibernate, every use of JPA failed in a view's handler](bugs/jpa-fails-in-every-handler.md)
+- [A batch's JPA writes were rolled back while the view's checkpoint moved on](bugs/jpa-writes-of-a-batch-are-lost.md)
+- [Founders that are killed wait for their own empty archive folder](bugs/killed-founders-wait-for-their-empty-archive.md)
+- [A killed import forgot that a record was due](bugs/killed-import-forgets-a-record-is-due.md)
+- [The memory test stored its loads](bugs/memory-test-stored-its-loads.md)
+- [A rehearsal erased the mark of a history that was given up](bugs/rehearsal-erases-what-bars-a-promotion.md)
+- [A restore of a backup of format 5 made a folder that said format 4](bugs/restored-folder-names-too-old-a-format.md)
+- [Slow clocks released holds early](bugs/slow-clocks-release-holds.md)
+- [A voter that missed a vouch and the replacement of the others never rejoined](bugs/voter-that-knows-nobody-misses-a-vouch.md)
 
 ## From `2f8ca06c` to `d09e3105`
 
