@@ -69,3 +69,8 @@ refusal would stop every worker that confirms until it is replaced. Our clients 
 
 **A full disk made live workers seem silent,** as an independent check of the clients found: their confirmations were refused before they reached the dealer. Its timers now rest
 while the leader has no room or is not ready. `WorkerOnAFullDiskTest` was seen to fail. A refusal by the worker's own node still counts as silence.
+
+**That is open.** Thousands of waiting receives filled a node of 64 MB, which then refused a worker's confirmations for over 30 s, and the next message went out
+(`consumer-overloaded-node-takes-a-live-worker-for-dead`). Callers that came in bursts mostly left it a gap. No fix was built. Admitting every confirmation would let a client take any amount of memory.
+Resting the timers while the leader sheds would not cover a follower's refusals, and would keep a dead worker's keys through any overload. The one to try is a
+small reserve of memory for confirmations.
