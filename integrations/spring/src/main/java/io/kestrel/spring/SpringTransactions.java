@@ -4,9 +4,13 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.views.View;
 import io.kestrel.views.ViewTransaction;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -22,14 +26,17 @@ import org.springframework.transaction.support.TransactionSynchronizationUtils;
  */
 public final class SpringTransactions {
     /**
-     * The work of a library that cannot use a view's connection, during one call of its handler. It is bound
+     * The work of a library that cannot use a view's connection, during one batch. It is bound
      * to the thread until it is closed. A transaction begins at its first use, and at its first use after each end.
      */
     public interface SeparateTransaction extends AutoCloseable {
         SeparateTransaction NONE = new SeparateTransaction() {};
 
-        /** Throws unless all its work is committed. */
-        default void commit() throws SQLException {}
+        /** Sends the writes that it has held back, and drops what it has read, so that the next event reads afresh. */
+        default void flushAndForget() {}
+
+        /** Throws unless all its work is committed, which it is only while the view's transaction is sound. */
+        default void commit(ViewTransaction sql) throws SQLException {}
 
         /** Throws nothing, which would hide the failure that led here. */
         default void rollBack() {}
@@ -38,6 +45,8 @@ public final class SpringTransactions {
         @Override
         default void close() {}
     }
+
+    private static final Logger LOG = LoggerFactory.getLogger(SpringTransactions.class);
 
     private final View view;
     private final ViewTransaction sql;
@@ -62,11 +71,15 @@ public final class SpringTransactions {
     private void handle(List<StoredEvent> events, DataSource database) throws Exception {
         TransactionSynchronizationManager.bindResource(database, current);
         try {
-            TransactionSynchronizationManager.initSynchronization();
-            TransactionSynchronizationManager.setActualTransactionActive(true);
-            handleWithCallbacks(events);
-            // The last callbacks may have written too.
-            commitAllButTheView();
+            // Spring keeps sessions and connections for a whole transaction, so events must not share one.
+            List<List<StoredEvent>> calls = view.handler().takesSingleEvents()
+                    ? events.stream().map(List::of).toList()
+                    : List.of(events);
+            for (List<StoredEvent> call : calls) {
+                transact(transaction -> view.handler().handle(call, transaction));
+                separate.flushAndForget();
+            }
+            separate.commit(sql);
         } finally {
             TransactionSynchronizationManager.clear();
             TransactionSynchronizationManager.unbindResourceIfPossible(database);
@@ -74,32 +87,70 @@ public final class SpringTransactions {
     }
 
     /** In the order of Spring's own transaction managers. */
-    private void handleWithCallbacks(List<StoredEvent> events) throws Exception {
-        int outcome = TransactionSynchronization.STATUS_ROLLED_BACK;
+    private void transact(View.SwitchHandler work) throws Exception {
+        TransactionSynchronizationManager.initSynchronization();
+        TransactionSynchronizationManager.setActualTransactionActive(true);
         try {
             try {
-                view.handler().handle(events, sql);
+                work.handle(sql);
                 requireCommittable();
                 TransactionSynchronizationUtils.triggerBeforeCommit(false);
             } finally {
                 TransactionSynchronizationUtils.triggerBeforeCompletion();
             }
-            // This sends the updates that were held back, and fails if the handler caught what aborted the transaction.
-            sql.query("SELECT 1", row -> true);
-            commitAllButTheView();
-            outcome = TransactionSynchronization.STATUS_COMMITTED;
-            TransactionSynchronizationUtils.triggerAfterCommit();
+            requireCommittable();
+            // With nobody to tell, the commit waits for the batch's end, so that a later event's failure repeats no
+            // write.
+            if (!TransactionSynchronizationManager.getSynchronizations().isEmpty()) {
+                requireSound(sql);
+                separate.commit(sql);
+                TransactionSynchronizationUtils.triggerAfterCommit();
+                requireCommittable();
+            }
+        } catch (Exception | Error e) {
+            separate.rollBack();
+            TransactionSynchronizationUtils.invokeAfterCompletion(
+                    takeCallbacks(), TransactionSynchronization.STATUS_ROLLED_BACK);
+            throw e;
+        }
+        complete(takeCallbacks());
+    }
+
+    /** Each is a transaction in its turn, so that what it writes is kept and what it publishes is heard. */
+    private void complete(List<TransactionSynchronization> callbacks) throws Exception {
+        Deque<TransactionSynchronization> left = new ArrayDeque<>(callbacks);
+        try {
+            while (!left.isEmpty()) {
+                TransactionSynchronization next = left.remove();
+                transact(transaction -> tellOfTheCommit(next));
+            }
         } finally {
-            if (outcome == TransactionSynchronization.STATUS_ROLLED_BACK) separate.rollBack();
-            List<TransactionSynchronization> callbacks = TransactionSynchronizationManager.getSynchronizations();
-            TransactionSynchronizationManager.clearSynchronization();
-            TransactionSynchronizationUtils.invokeAfterCompletion(callbacks, outcome);
+            // After a failure. Some must give back what they hold.
+            TransactionSynchronizationUtils.invokeAfterCompletion(
+                    List.copyOf(left), TransactionSynchronization.STATUS_UNKNOWN);
         }
     }
 
-    private void commitAllButTheView() throws SQLException {
-        requireCommittable();
-        separate.commit();
+    /** Spring only logs such a failure. But one that may have spoilt the view's transaction must tell the view what to blame. */
+    private void tellOfTheCommit(TransactionSynchronization callback) {
+        try {
+            callback.afterCompletion(TransactionSynchronization.STATUS_COMMITTED);
+        } catch (RuntimeException e) {
+            var failure = new UnexpectedRollbackException("an after-commit callback failed in " + view, e);
+            if (current.isRollbackOnly() || failure.contains(SQLException.class)) throw failure;
+            LOG.error("an after-commit callback failed in {}", view, e);
+        }
+    }
+
+    private static List<TransactionSynchronization> takeCallbacks() {
+        List<TransactionSynchronization> callbacks = TransactionSynchronizationManager.getSynchronizations();
+        TransactionSynchronizationManager.clearSynchronization();
+        return callbacks;
+    }
+
+    /** Sends the updates that were held back. It fails if the transaction was aborted, or ended by another instance. */
+    public static void requireSound(ViewTransaction sql) throws SQLException {
+        sql.query("SELECT 1", row -> true);
     }
 
     private void requireCommittable() {

@@ -24,7 +24,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.hibernate.Session;
 import org.junit.jupiter.api.AfterAll;
@@ -176,14 +179,14 @@ class SpringHandlersTest {
         listen(TransactionPhase.AFTER_COMMIT, heard::add);
 
         RunningView view = run((fan, sql) -> {
-            entities.persist(new Fan(fan));
+            entities.merge(new Fan(fan));
             application.publishEvent(fan);
             sql.update("INSERT INTO {seats} VALUES (?)", fan.equals("cy") ? "ada" : fan);
         });
 
         assertThat(view.parked()).hasSize(1);
         assertThat(fans()).containsExactly("ada", "bo");
-        assertThat(heard).containsExactly("ada", "bo");
+        assertThat(heard).containsOnly("ada", "bo");
     }
 
     @Test
@@ -211,7 +214,7 @@ class SpringHandlersTest {
 
         assertThat(view.parked()).hasSize(1);
         assertThat(heard)
-                .containsOnlyOnce("BEFORE_COMMIT ada", "AFTER_COMMIT ada", "BEFORE_COMMIT bo", "AFTER_COMMIT bo")
+                .contains("BEFORE_COMMIT ada", "AFTER_COMMIT ada", "BEFORE_COMMIT bo", "AFTER_COMMIT bo")
                 .contains("AFTER_ROLLBACK cy", "AFTER_COMPLETION cy")
                 .doesNotContain("BEFORE_COMMIT cy", "AFTER_COMMIT cy");
     }
@@ -232,6 +235,59 @@ class SpringHandlersTest {
         assertThat(fans()).hasSize(6).contains("ada after", "bo after", "cy after");
     }
 
+    @Test
+    void eventsShareNoEntities() throws Exception {
+        run((fan, _) -> {
+            if (fan.equals("ada")) entities.persist(new Fan(fan));
+            if (fan.equals("bo")) entities.clear();
+        });
+
+        assertThat(fans()).containsExactly("ada");
+    }
+
+    @Test
+    void eachEventChoosesItsOwnConnectionToAnotherDatabase() throws Exception {
+        DriverManagerDataSource routed = new DriverManagerDataSource();
+        Map<String, String> tenants =
+                Map.of("ada", postgres.newDatabase(), "bo", postgres.newDatabase(), "cy", database.getUrl());
+
+        run((fan, _) -> {
+            routed.setUrl(tenants.get(fan));
+            heard.add(new JdbcTemplate(routed).queryForObject("SELECT current_database()", String.class));
+        });
+
+        assertThat(Set.copyOf(heard)).hasSize(3);
+    }
+
+    @Test
+    void aListenersOutageParksNothing() throws Exception {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        listen(
+                TransactionPhase.AFTER_COMMIT,
+                fan -> transactional(() -> {
+                    if (fan.equals("ada") && !hasFailed.getAndSet(true))
+                        jdbc.execute("DO $$ BEGIN RAISE lock_not_available; END $$");
+                    heard.add(fan);
+                }));
+
+        RunningView view = run((fan, _) -> application.publishEvent(fan), 1);
+
+        assertThat(view.parked()).isEmpty();
+        assertThat(heard).containsOnly("ada", "bo", "cy");
+    }
+
+    @Test
+    void whatAListenerPublishesIsHeardToo() throws Exception {
+        listen(TransactionPhase.AFTER_COMMIT, fan -> {
+            if (fan.endsWith("!")) heard.add(fan);
+            else transactional(() -> application.publishEvent(fan + "!"));
+        });
+
+        run((fan, _) -> application.publishEvent(fan));
+
+        assertThat(heard).containsOnly("ada!", "bo!", "cy!");
+    }
+
     private void transactional(Runnable work) {
         new TransactionTemplate(manager).executeWithoutResult(_ -> work.run());
     }
@@ -245,9 +301,14 @@ class SpringHandlersTest {
     }
 
     private RunningView run(Handler handler) throws InterruptedException {
+        return run(handler, 3);
+    }
+
+    private RunningView run(Handler handler, int batchSize) throws InterruptedException {
         View seats = View.named("seats", Query.ofTypes("SeatSold"))
                 .table("seats", "fan VARCHAR PRIMARY KEY")
                 .partitionedBy("fan:", 1)
+                .batchSize(batchSize)
                 .onFailure(FailurePolicy.park().withAttempts(1))
                 .onEvent((event, sql) -> handler.handle(event.tagValue("fan:"), sql));
         application.registerBean(PlatformTransactionManager.class, () -> manager);

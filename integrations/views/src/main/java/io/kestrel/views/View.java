@@ -36,6 +36,28 @@ public final class View {
     @FunctionalInterface
     public interface BatchHandler {
         void handle(List<StoredEvent> events, ViewTransaction sql) throws Exception;
+
+        /** For a framework that wraps each call of the application's handler: whether that takes one event at a time. */
+        default boolean takesSingleEvents() {
+            return false;
+        }
+    }
+
+    private record EachEvent(EventHandler handler) implements BatchHandler {
+        @Override
+        @SuppressWarnings("try")
+        public void handle(List<StoredEvent> events, ViewTransaction sql) throws Exception {
+            for (StoredEvent event : events) {
+                try (Traces.Scope ignored = Traces.resume(event)) {
+                    handler.handle(event, sql);
+                }
+            }
+        }
+
+        @Override
+        public boolean takesSingleEvents() {
+            return true;
+        }
     }
 
     /** Runs in the transaction that makes a version live. */
@@ -234,15 +256,8 @@ public final class View {
             return this;
         }
 
-        @SuppressWarnings("try")
         public View onEvent(EventHandler handler) {
-            return onBatch((events, sql) -> {
-                for (StoredEvent event : events) {
-                    try (Traces.Scope ignored = Traces.resume(event)) {
-                        handler.handle(event, sql);
-                    }
-                }
-            });
+            return onBatch(new EachEvent(handler));
         }
 
         /** For a handler that sums up a batch before it writes. */

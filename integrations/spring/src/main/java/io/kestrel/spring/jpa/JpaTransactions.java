@@ -1,6 +1,7 @@
 package io.kestrel.spring.jpa;
 
 import io.kestrel.spring.SpringTransactions.SeparateTransaction;
+import io.kestrel.views.ViewTransaction;
 import jakarta.persistence.EntityManagerFactory;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -46,8 +47,13 @@ public final class JpaTransactions implements Function<DataSource, Supplier<Sepa
 
     private record Bound(List<OpenedOnUse> units) implements SeparateTransaction {
         @Override
-        public void commit() throws SQLException {
-            for (OpenedOnUse unit : units) unit.commit();
+        public void commit(ViewTransaction sql) throws SQLException {
+            for (OpenedOnUse unit : units) unit.commit(sql);
+        }
+
+        @Override
+        public void flushAndForget() {
+            units.forEach(OpenedOnUse::flushAndForget);
         }
 
         @Override

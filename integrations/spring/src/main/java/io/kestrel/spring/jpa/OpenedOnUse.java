@@ -1,6 +1,8 @@
 package io.kestrel.spring.jpa;
 
+import io.kestrel.spring.SpringTransactions;
 import io.kestrel.spring.SpringTransactions.SeparateTransaction;
+import io.kestrel.views.ViewTransaction;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import java.lang.reflect.Method;
@@ -67,13 +69,23 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
     }
 
     @Override
-    public void commit() throws SQLException {
+    public void flushAndForget() {
+        if (opened == null) return;
+        if (begun) opened.flush();
+        opened.clear();
+    }
+
+    @Override
+    public void commit(ViewTransaction sql) throws SQLException {
         EntityManager entities = begun ? opened : null;
         // Hibernate's commit of a marked transaction rolls it back and throws nothing.
         if (isRollbackOnly() || (entities != null && entities.getTransaction().getRollbackOnly()))
             throw new UnexpectedRollbackException("JPA failed in a view's handler, which went on");
         if (entities == null) return;
         requireNotAborted(entities);
+        // Once it holds its rows' locks, no instance that takes the view over later can write them first.
+        entities.flush();
+        SpringTransactions.requireSound(sql);
         entities.getTransaction().commit();
         begun = false;
     }
