@@ -52,3 +52,6 @@ promotions, and teach operators to give `--revive` every time, which also waives
 
 An independent check of this fix found that a voter with no leader can pass for a current parent for some seconds, which renewed that time. Now only a parent
 that names a leader renews it, or removes `superseded`. `ReplicaFileTest` was seen to fail without that condition.
+
+By reading, such a parent also made a replica serve again that had stopped for a later history, or for its cluster's archive. That now needs a leader too.
+`ParentSearchTest` was seen to fail for both. It was not shown on real processes.

@@ -127,8 +127,11 @@ final class ParentSearch implements AutoCloseable {
         }
         if (parent != null && hearsay instanceof ClusterView clusterView && !isStale()) {
             retryMillis = FIRST_RETRY_MILLIS;
-            superseded = null;
-            behindArchive = null;
+            // For some seconds a voter with no leader can pass for a current parent.
+            if (clusterView.leader() != null) {
+                superseded = null;
+                behindArchive = null;
+            }
             remember(clusterView, null);
             file.onFollowing(clusterView.leader());
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
