@@ -384,6 +384,11 @@ public final class SegmentLog implements AutoCloseable {
         return backgroundFailure;
     }
 
+    /** For a command. From now on a write that finds no room fails, as do all after it, where a node's would wait. */
+    public void failWhenFull() {
+        writer.failWhenFull();
+    }
+
     /** False while the disk is full or nearly so. Cheap enough to ask for every append. */
     public boolean hasRoom() {
         return reserve.hasRoom();

@@ -26,6 +26,7 @@ public final class LogFiller implements AutoCloseable {
     public LogFiller(Path dataFolder, Path logFolder) {
         format = FormatFile.inspect(dataFolder, EntryFormat.NEWEST);
         log = SegmentLog.open(logFolder.toAbsolutePath(), LOG_OPTIONS);
+        log.failWhenFull();
     }
 
     public long nextIndex() {
@@ -42,7 +43,6 @@ public final class LogFiller implements AutoCloseable {
     /** The log, once all that was added is synced. */
     public SegmentLog written() {
         if (unwritten.isEmpty()) return log;
-        // The log would wait for room, as a running node should. A command should say so and end.
         if (!log.hasRoom()) throw new StartupException("The disk is full. Make room, and run this again.");
         log.append(List.copyOf(unwritten));
         unwritten.clear();

@@ -52,6 +52,7 @@ public final class LogWriter implements Closeable {
     private volatile long busySinceNanos = IDLE;
     private volatile boolean awaitsRoom;
     private volatile boolean closing;
+    private volatile boolean failsWhenFull;
     private volatile BooleanSupplier witnessesEveryWrite = () -> false;
     private final AtomicBoolean tailWasRepaired = new AtomicBoolean();
     private volatile @Nullable IOException failure;
@@ -155,6 +156,10 @@ public final class LogWriter implements Closeable {
 
     public boolean awaitsRoom() {
         return awaitsRoom;
+    }
+
+    public void failWhenFull() {
+        failsWhenFull = true;
     }
 
     @Override
@@ -294,6 +299,10 @@ public final class LogWriter implements Closeable {
         awaitsRoom = true;
         reserve.ranOut();
         if (closing) throw new IOException("the log was closed while it waited for disk space");
+        // The first attempt had the reserve in its way.
+        if (again && failsWhenFull)
+            throw new IOException(
+                    "the disk or quota of " + catalog.directory + " is full. Make room, and run this again");
         if (again) LockSupport.parkNanos(FULL_DISK_RETRY_NANOS);
     }
 
