@@ -24,6 +24,9 @@ In the end 273 passed as they are written. Of those, three had lacked a Python p
 | `disk-log-on-its-own-mount-crashes-at-each-copy` | **No end** in 600 s. By reading, its filler compresses, so it never has twenty segments. |
 | `copy-damage-at-the-archives-end-stops-both` | **No verdict:** the archive was too quick. |
 
-**Two changes to the scripts,** which nobody else has checked. `through-previous` left a voter on `d09e3105` for good if it was rolled before the others, so `upgrade-traced-resend-is-stored-twice` showed that
+**Two changes to the scripts.** `through-previous` left a voter on `d09e3105` for good if it was rolled before the others, so `upgrade-traced-resend-is-stored-twice` showed that
 release's bug. It now brings that voter along, and all eleven ran again. In the adapted `runbook-payment-for-a-lost-hold-sells-a-seat-twice`, the second buyer's `after` named no history, and is now
 refused after a promotion. His payment tolerates one event from the start instead.
+
+An independent reading found neither change looser. But a script that leaves a voter on `2f8ca06c` never starts a node of this build, so its pass speaks only for this build's
+command line. Those are `upgrade-member-remove-leaves-two-voters`, `upgrade-status-as-json-omits-a-dead-voter` and `upgrade-both-releases-have-the-same-name`, which so compares the two earlier releases' names.
