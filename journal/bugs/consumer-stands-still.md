@@ -49,6 +49,10 @@ Three cases of `theOtherKeysOfOneStuckKeysBacklogTakeNoMemory` were seen to fail
 **A smaller leader crawled through wide messages,** as an independent check of consumers found. A pass read all keys of a message for each of them, and moved a busy key by one line.
 It now stops at the first key that the message waits for, and every consumer refills its freed keys at once. `StateLoaderTest.wideMessagesInABacklog…` failed with 3.4 million reads.
 
+**It still crawled if that key was among the message's last.** An independent check saw no delivery for 15 s after a replay of wide parked messages. A simulation of its
+steps never stood still, but 6 of 12 seeds took 0.5 to 1.5 million reads between two deliveries. The loader now remembers which key a wide message waited for, and looks
+at that one first. None of the 12 then took over 1,300. `StateLoaderTest.alsoIfTheyWaitForTheLastOfTheirKeys` failed with 680,000. Each key still costs a read of its message.
+
 **A wide message that had come in without its keys** closed every gate, while the parked ones left it no room and did not crowd the share. The same independent check found it.
 They are now evicted for it. `theyMakeRoomForTheKeysOfAWideMessage` was seen to fail.
 

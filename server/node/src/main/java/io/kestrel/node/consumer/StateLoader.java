@@ -1,5 +1,6 @@
 package io.kestrel.node.consumer;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,8 @@ final class StateLoader {
     private static final int LENT_BYTES = 64 << 10;
 
     private static final int MOST_LENT_FREED_KEYS = 256;
+    private static final int MOST_AWAITED_KEYS = 64;
+    private static final int FEW_KEYS = 16;
 
     /** @param isLast whether no key follows these */
     record Deferrals(SequencedMap<String, Long> from, boolean isLast) {}
@@ -94,6 +97,9 @@ final class StateLoader {
 
     /** Whether a deferral has changed since they were last evicted. The commit loop may have taken the change meanwhile. */
     private boolean isIndexStale;
+
+    /** By a message's position, the index of the key that it last waited for. It only says which key to look at first. */
+    private final Map<Long, Integer> awaitedKeys = new HashMap<>();
 
     StateLoader(Dispatcher dispatcher, Lock lock) {
         this.dispatcher = dispatcher;
@@ -324,9 +330,19 @@ final class StateLoader {
 
     /** It lends no key beyond the first that shows it. Otherwise a pass would read all keys of a wide message for each of them. */
     private boolean awaitsAnotherKey(MessageOutline message, String key, Set<String> lent, Store store) {
-        for (String other : message.orderKeys()) {
+        List<String> keys = message.orderKeys();
+        int first = awaitedKeys.getOrDefault(message.first(), 0);
+        for (int tried = 0; tried < keys.size(); tried++) {
+            int index = (first + tried) % keys.size();
+            String other = keys.get(index);
             lend(List.of(other), lent, store);
-            if (!other.equals(key) && dispatcher.deferredFrom(other) != message.first()) return true;
+            if (other.equals(key) || dispatcher.deferredFrom(other) == message.first()) continue;
+            // Narrow messages are cheap without it, and would crowd the wide ones out.
+            if (tried > FEW_KEYS) {
+                if (awaitedKeys.size() == MOST_AWAITED_KEYS) awaitedKeys.clear();
+                awaitedKeys.put(message.first(), index);
+            }
+            return true;
         }
         return false;
     }

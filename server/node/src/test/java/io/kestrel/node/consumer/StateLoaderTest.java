@@ -68,6 +68,31 @@ class StateLoaderTest {
         assertThat(world.deferralsRead).isLessThan(50L * keys);
     }
 
+    @Test
+    void alsoIfTheyWaitForTheLastOfTheirKeys() {
+        var world = new DispatcherSimulation(
+                ConsumerDefinition.of("mail", Query.ALL).orderBy("k"), 16 << 20);
+        world.slackBytes = 2 * MemoryShare.SLACK_BYTES;
+        for (int i = 0; i < 2 * Dispatcher.LONGEST_LINE; i++) world.append(1, false, "k-show");
+        int keys = 0;
+        for (int booking = 0; booking < 4; booking++) {
+            List<String> tags = new ArrayList<>();
+            while (tags.size() < 500) tags.add("k-seat-" + tags.size() + "-" + booking);
+            tags.add("k-show");
+            keys += tags.size();
+            world.append(1, false, tags.toArray(String[]::new));
+        }
+        world.workOff(_ -> false);
+        world.propose();
+        world.commitAll();
+
+        world.changeToALeaderWith(256 << 10);
+        world.workOff(_ -> true);
+
+        assertThat(world.unacknowledged).isEmpty();
+        assertThat(world.deferralsRead).isLessThan(50L * keys);
+    }
+
     private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
         Field field = owner.getDeclaredField(name);
         field.setAccessible(true);
