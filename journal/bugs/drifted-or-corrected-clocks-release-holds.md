@@ -25,3 +25,12 @@ with restarts were seen to fail without that.
 **A correction just after a restart.** That test's case "before the hold" then failed once, on busy cores: a hold of 5 s was released after 0.2. A process first looked for a
 leap once it had heard a majority, and could stamp a hold before that. A correction between its start and that look was seen by nobody. A process whose note has a step back now looks from
 its start. `alsoBeforeARestartedVoterHasHeardTheOthers` keeps one waiting for the others, and failed before.
+
+**A step back just after the first stamp.** In five rounds on four busy cores, `undoingAStepBackReleasesNoHoldEarly` failed twice, in two ways. Both causes were found by reading.
+
+- A hold of 5 s was released after 0.27. A voter stamps once it has heard the others, but first noted the time in a round that began after it was confirmed. If the clocks stepped back in between, it
+  had no time to measure the leap from. It now notes the time before it may stamp. Three scenes did not force the miss: a silent third voter, a step at the very first stamp, and the same in a founding.
+  In each the first stamp came too late. `SlowClocksTest.aStepBackJustAfterTheFirstStampIsKnownToo` hides the confirmation from the clock's thread, and failed three times of three before.
+  A sole voter hears nobody, and keeps a gap of one round, 50 ms.
+- The test waited in vain for a voter's note of the step. That was its own mistake: a voter that has not applied the first event yet rightly takes the step for a correction. It now steps the clocks once
+  every voter has the event. That miss was not forced.

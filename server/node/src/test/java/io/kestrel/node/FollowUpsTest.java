@@ -263,6 +263,8 @@ class FollowUpsTest {
 
     private void stepBackFor(Duration time) {
         append(Append.of(Event.of("Viewed", "page")));
+        // To a voter whose log is still empty the step is a correction, of which it keeps no note.
+        for (String id : WholeNodes.VOTERS) await(() -> nodes.status(id).head().value() > 0);
         WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, AN_HOUR.negated()));
         letPass(time);
         for (String id : WholeNodes.VOTERS)

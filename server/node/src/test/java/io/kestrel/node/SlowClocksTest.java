@@ -4,6 +4,7 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kestrel.consensus.Consensus;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.ConsumerDefinition;
@@ -17,12 +18,16 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +107,32 @@ class SlowClocksTest {
         assertThat(hasLasted()).isTrue();
     }
 
+    /** A voter stamps once it has heard the others. Its clock's thread may be slow to see that it is confirmed. */
+    @Test
+    void aStepBackJustAfterTheFirstStampIsKnownToo() {
+        nodes.found();
+        awaitAgreement(WholeNodes.VOTERS);
+        WholeNodes.VOTERS.forEach(nodes::stop);
+        // Or a note that is a millisecond ahead would pass for a step back, and so tell the time before this one.
+        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, Duration.ofMillis(200)));
+        var isSlow = new AtomicBoolean(true);
+        for (String id : List.of("n1", "n2"))
+            nodes.start(
+                    id,
+                    (options, log, network, onFatal) ->
+                            unconfirmedForTheClock(Consensus.open(options, log, network, onFatal), isSlow));
+        nodes.sellThrough("n1", "seat:Z1");
+        WholeNodes.VOTERS.forEach(id -> nodes.clockErrors.put(id, Duration.ofHours(-1)));
+        letPass(Duration.ofSeconds(1));
+        isSlow.set(false);
+        letPass(HOLD);
+        hold();
+
+        nodes.clockErrors.clear();
+
+        assertThat(hasLasted()).isTrue();
+    }
+
     @Test
     void norDoesItShortenANacksDelayUnderTheNextLeader() {
         nodes.found();
@@ -126,6 +157,21 @@ class SlowClocksTest {
         receive(consumers);
         assertThat(System.nanoTime() - heldNanos)
                 .isGreaterThan(HOLD.minusSeconds(2).toNanos());
+    }
+
+    private static Consensus unconfirmedForTheClock(Consensus real, AtomicBoolean isSlow) {
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (isSlow.get()
+                    && method.getName().equals("confirmed")
+                    && Thread.currentThread().getName().equals("kestrel-clock")) return false;
+            try {
+                return method.invoke(real, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+            }
+        };
+        return (Consensus)
+                Proxy.newProxyInstance(Consensus.class.getClassLoader(), new Class<?>[] {Consensus.class}, handler);
     }
 
     private static ConsumerMessage receive(Consumers consumers) {

@@ -353,8 +353,12 @@ public final class ClusterClock implements AutoCloseable {
                     if (holdsBack) othersHoldingBack.add(voter.id());
                     else othersHoldingBack.remove(voter.id());
                     addReadings(voter.id(), millis, in, others, nowNanos);
-                    if (isUnmeasured ? readings.count() == others.size() : 2 * readings.count() >= others.size())
-                        compared = true;
+                    boolean suffice =
+                            isUnmeasured ? readings.count() == others.size() : 2 * readings.count() >= others.size();
+                    if (compared || !suffice) return;
+                    // The round may last long, and a step back is measured from a time that has been noted.
+                    noteLeap();
+                    compared = true;
                 })
                 .exceptionally(_ -> null);
     }
