@@ -13,4 +13,7 @@ Taking them for callers would have been less code. But a caller cannot make a vo
 
 **Test.** `VouchTest.aVoterThatWasAwayFollowsAlsoIfAllThatItKnewHaveBeenReplacedSince`, with and without such an end. Both were seen to fail.
 
-**Cost.** A voter with no leader makes up to five small calls a second to each such node. One that holds commits which the new history lacks still only waits, and does not say why.
+**Cost.** A voter with no leader makes up to five small calls a second to each such node.
+
+An independent check of this fix found that a voter with commits which the new history lacks still only waited for the two that were gone, which invites emptying it. A node that it does not know
+may not stop it, so its status now gives the advice with which it would have exited. `HistoryTest.andSaysSoIfAllThatItKnewHaveBeenReplacedSince` was seen to fail.

@@ -75,6 +75,41 @@ class HistoryTest {
         }
     }
 
+    /** Nodes that it does not know cannot stop it. */
+    @Test
+    void andSaysSoIfAllThatItKnewHaveBeenReplacedSince() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.commit("common");
+            cluster.assertAllHold("common");
+            TestNode givenUp = cluster.leader();
+            TestNode wiped = cluster.others(givenUp).getFirst();
+            TestNode stale = cluster.others(givenUp).getLast();
+            stale.stop();
+            cluster.commit(OLD);
+            cluster.await("every entry", () -> givenUp.applied().keys.size() == 1 + OLD.length);
+            givenUp.stop();
+            wiped.wipe();
+            List<TestNode> rest = List.of(stale.start(), wiped.start());
+            cluster.await("it to meet the history", () -> wiped.consensus().history() != null);
+            Eventually.result(wiped.consensus().vouch(Vouch.ACCEPTING_LOSS));
+            Eventually.result(stale.consensus().vouch(Vouch.PLAIN));
+            rest.forEach(TestNode::changeHistory);
+            for (TestNode old : rest) {
+                TestNode newcomer = cluster.newNode();
+                newcomer.nameVoters(cluster.running());
+                newcomer.start();
+                change(cluster, () -> cluster.leader().consensus().replaceVoter(old.id, newcomer.id, newcomer.address));
+                old.kill();
+            }
+
+            givenUp.start();
+
+            cluster.await("its advice", () -> givenUp.waitingFor().contains("Keep this folder"));
+            assertThat(givenUp.applied().historyChange).isNotDone();
+            assertThat(givenUp.stored()).hasSize(1 + OLD.length);
+        }
+    }
+
     @Test
     void nobodyLeadsANewHistoryWithLessThanItWasBegunFrom() {
         try (var cluster = TestCluster.founded(directory, 3)) {

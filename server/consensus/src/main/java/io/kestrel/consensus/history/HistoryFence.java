@@ -207,7 +207,7 @@ public final class HistoryFence {
                         .formatted(directory, own, cluster, theirs));
     }
 
-    private StartupException refusalFor(UUID own, Lineage next) {
+    StartupException refusalFor(UUID own, Lineage next) {
         return new StartupException(
                 ("%s holds history %s, which an operator gave up: cluster %s has gone on as history %s, "
                                 + "from a log that ends at entry %d and lacks entries that this node holds or knows of. Nothing was changed. Keep this folder: "

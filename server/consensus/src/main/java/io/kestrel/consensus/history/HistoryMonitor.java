@@ -73,6 +73,10 @@ public final class HistoryMonitor {
     private volatile boolean lacksBase;
     private volatile boolean awaitsComparison;
     private volatile @Nullable String shutOut;
+
+    /** By the word of a node that cannot stop this one. It stands between that node's calls. */
+    private volatile @Nullable String givenUp;
+
     private volatile boolean stopped;
     private final long startedNanos = System.nanoTime();
     private boolean hadLeader = true;
@@ -113,6 +117,7 @@ public final class HistoryMonitor {
     /** What this node is waiting for, if that is to do with a change of history. */
     public @Nullable String waitingFor(boolean hasLeader) {
         if (hasLeader) return whyItAbstains();
+        if (givenUp instanceof String why) return why;
         if (awaitsComparison) {
             return "a new history began without it, and no voter that it reaches can say whether the new history has all its events. "
                     + "Start the voter whose log that was begun from. If its disk is gone too, copy this node's folder, and run "
@@ -207,6 +212,7 @@ public final class HistoryMonitor {
             lacksBase = false;
             awaitsComparison = false;
             shutOut = null;
+            givenUp = null;
         }
         HistoryStatus before = ownStatus();
         if (before != null && !knowsItsAncestors(before) && hasLeader) inquire(before);
@@ -245,6 +251,9 @@ public final class HistoryMonitor {
                 ? wayIntoASibling()
                 : view.shutOutBy().map(next -> wayInto(next, whole)).orElse(null);
         if (fence.givenUp(view).orElse(null) instanceof StartupException refusal) throw refusal;
+        view.givenUpByWordOf(strangers::containsKey)
+                .ifPresent(next ->
+                        givenUp = fence.refusalFor(view.own().history(), next).getMessage());
         Optional<StartupException> foreign = fence.foreign(view);
         if (foreign.isEmpty()) lastAtHomeNanos = System.nanoTime();
         else if (System.nanoTime() - lastAtHomeNanos > HistoryFence.GRACE.toNanos()) throw foreign.get();

@@ -198,9 +198,13 @@ record HistoryView(
 
     /** The history in which the cluster has gone on without entries that this node holds. */
     Optional<Lineage> givenUpBy() {
+        return givenUpByWordOf(voters::contains);
+    }
+
+    Optional<Lineage> givenUpByWordOf(Predicate<String> counts) {
         if (own.hasLeader()) return Optional.empty();
         return answers.stream()
-                .filter(peer -> voters.contains(peer.id()) && peer.descendsFrom(own.history()) && peer.hasCommitted())
+                .filter(peer -> counts.test(peer.id()) && peer.descendsFrom(own.history()) && peer.hasCommitted())
                 .map(peer -> Objects.requireNonNull(peer.lineage()))
                 .filter(this::isBarredFrom)
                 .findFirst();
