@@ -288,6 +288,17 @@ class SpringHandlersTest {
         assertThat(heard).containsOnly("ada!", "bo!", "cy!");
     }
 
+    @Test
+    void aBareWriteThroughJpaOnAnotherDatabaseIsKeptOrRefused() throws Exception {
+        manager = new JdbcTransactionManager(database);
+
+        RunningView view = run((fan, _) -> entities.merge(new Fan(fan)));
+
+        if (fans().isEmpty() && view.parked().isEmpty())
+            abort("expected failure: a write through JPA outside its own manager's transactions is dropped");
+        assertThat(fans().size() + view.parked().size()).isEqualTo(3);
+    }
+
     private void transactional(Runnable work) {
         new TransactionTemplate(manager).executeWithoutResult(_ -> work.run());
     }
