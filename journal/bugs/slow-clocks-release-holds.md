@@ -22,7 +22,12 @@
 
 **Cost.** An answer about the clock has about 20 bytes more for each voter. `d09e3105` ignores them, and sends none. A follow-up that is pending through such a
 leap is late by at most the leap, or by as long as the log's time stood still. What was left of a nack's delay at a power cut is now left afterwards.
+And while the log is ahead of the clocks, a nack's delay begins again with each leader, which it did not before. An independent check saw one of 12 s last over 28.
 
 **Still open.** If the two voters stop before the third returns, nothing remembers that their time was behind, and the leap passes for an outage that was measured.
 `norIfItReturnsAsTheOthersStart` is expected to fail. By reading, so it is if the third is elected within a second of its return. The fix to try is to keep the
 readings, or the median's offset, in the file `clock`.
+
+The leap also counts if the slow clock is corrected before the third voter returns, as an independent check of the fix found. That voter then holds a step back, and
+the guard for confirmed steps takes any such step for one. `norIfTheSlowClockHasBeenCorrectedMeanwhile` is expected to fail. No fix was tried. The one to try is for
+the answer to say that a step was confirmed, and to let only that leap count.

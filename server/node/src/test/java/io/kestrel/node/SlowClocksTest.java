@@ -88,6 +88,17 @@ class SlowClocksTest {
     }
 
     @Test
+    void norIfTheSlowClockHasBeenCorrectedMeanwhile() {
+        holdUnderASlowLeaderWithoutN3(List.of("n1", "n2"));
+        nodes.clockErrors.clear();
+
+        nodes.start("n3");
+
+        assumeTrue(
+                hasLasted(), "expected failure: a hold ends early if a slow clock is corrected while a voter is away");
+    }
+
+    @Test
     void votersWithNoNoteLearnOfAStepBackAndCountNoLeapWhenItIsUndone() throws IOException {
         nodes.found();
         nodes.sellThrough("n1", "seat:Z1");
