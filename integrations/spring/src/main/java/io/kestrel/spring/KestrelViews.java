@@ -4,6 +4,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.spring.SpringTransactions.SeparateTransaction;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.View;
+import io.kestrel.views.ViewTransaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -33,7 +34,8 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     private final Supplier<DataSource> database;
     private volatile List<RunningView> running = List.of();
     private volatile boolean started;
-    private volatile Function<DataSource, Supplier<SeparateTransaction>> jpa = source -> () -> SeparateTransaction.NONE;
+    private volatile Function<DataSource, Function<ViewTransaction, SeparateTransaction>> jpa =
+            source -> sql -> SeparateTransaction.NONE;
 
     /** For a bean of your own, which chooses the views that this process runs, or their database. */
     public KestrelViews(KestrelClient client, List<View> views, DataSource database) {
@@ -97,7 +99,7 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
         if (!HAS_JPA) return;
         Class<?> type = ClassUtils.resolveClassName(
                 "io.kestrel.spring.jpa.JpaTransactions", KestrelViews.class.getClassLoader());
-        jpa = (Function<DataSource, Supplier<SeparateTransaction>>)
+        jpa = (Function<DataSource, Function<ViewTransaction, SeparateTransaction>>)
                 BeanUtils.instantiateClass(BeanUtils.getResolvableConstructor(type), beans);
     }
 

@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ public final class SpringTransactions {
         default void flushAndForget() {}
 
         /** Throws unless all its work is committed, which it is only while the view's transaction is sound. */
-        default void commit(ViewTransaction sql) throws SQLException {}
+        default void commit() throws SQLException {}
 
         /** Throws nothing, which would hide the failure that led here. */
         default void rollBack() {}
@@ -60,9 +60,9 @@ public final class SpringTransactions {
         this.separate = separate;
     }
 
-    static View joining(View view, DataSource database, Supplier<SeparateTransaction> beside) {
+    static View joining(View view, DataSource database, Function<ViewTransaction, SeparateTransaction> beside) {
         return view.toBuilder().onBatch((events, sql) -> {
-            try (SeparateTransaction separate = beside.get()) {
+            try (SeparateTransaction separate = beside.apply(sql)) {
                 new SpringTransactions(view, sql, separate).handle(events, database);
             }
         });
@@ -79,7 +79,7 @@ public final class SpringTransactions {
                 transact(transaction -> view.handler().handle(call, transaction));
                 separate.flushAndForget();
             }
-            separate.commit(sql);
+            separate.commit();
         } finally {
             TransactionSynchronizationManager.clear();
             TransactionSynchronizationManager.unbindResourceIfPossible(database);
@@ -103,7 +103,7 @@ public final class SpringTransactions {
             // write.
             if (!TransactionSynchronizationManager.getSynchronizations().isEmpty()) {
                 requireSound(sql);
-                separate.commit(sql);
+                separate.commit();
                 TransactionSynchronizationUtils.triggerAfterCommit();
                 requireCommittable();
             }

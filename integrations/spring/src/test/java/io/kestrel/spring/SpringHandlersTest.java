@@ -289,6 +289,27 @@ class SpringHandlersTest {
     }
 
     @Test
+    void jpasTransactionHasTheLabelByWhichASuccessorEndsIt() throws Exception {
+        AtomicBoolean wasEnded = new AtomicBoolean();
+        JdbcTemplate successor = new JdbcTemplate(new DriverManagerDataSource(database.getUrl()));
+
+        RunningView view = run((fan, _) -> {
+            entities.merge(new Fan(fan));
+            entities.flush();
+            if (wasEnded.getAndSet(true)) return;
+            heard.add((String) entities.createNativeQuery("SELECT current_setting('application_name')")
+                    .getSingleResult());
+            successor.queryForList(
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, 'kestrel-view ') AND application_name = ?",
+                    heard.getFirst());
+        });
+
+        assertThat(heard.getFirst()).startsWith("kestrel-view ");
+        assertThat(view.parked()).isEmpty();
+        assertThat(fans()).containsExactly("ada", "bo", "cy");
+    }
+
+    @Test
     void aBareWriteThroughJpaOnAnotherDatabaseIsKeptOrRefused() throws Exception {
         manager = new JdbcTransactionManager(database);
 
@@ -297,6 +318,23 @@ class SpringHandlersTest {
         if (fans().isEmpty() && view.parked().isEmpty())
             abort("expected failure: a write through JPA outside its own manager's transactions is dropped");
         assertThat(fans().size() + view.parked().size()).isEqualTo(3);
+    }
+
+    @Test
+    void jpaCommitsNothingIfTheViewsTransactionEndsAsItFlushes() throws Exception {
+        jdbc.execute("""
+                CREATE FUNCTION take_over() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN PERFORM pg_terminate_backend(NEW.name::int, 60000); RETURN NEW; END $$;
+                CREATE TRIGGER take_over BEFORE INSERT ON fans FOR EACH ROW EXECUTE FUNCTION take_over()""");
+        AtomicBoolean wasEnded = new AtomicBoolean();
+
+        run((_, sql) -> {
+            if (wasEnded.getAndSet(true)) return;
+            entities.persist(new Fan(sql.query("SELECT pg_backend_pid()", row -> row.getString(1))
+                    .getFirst()));
+        });
+
+        assertThat(fans()).isEmpty();
     }
 
     private void transactional(Runnable work) {

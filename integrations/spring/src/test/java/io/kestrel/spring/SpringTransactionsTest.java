@@ -53,7 +53,7 @@ class SpringTransactionsTest {
                 KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
                         .timeout(PATIENCE)
                         .build();
-                RunningView view = SpringTransactions.joining(seats, database, () -> SeparateTransaction.NONE)
+                RunningView view = SpringTransactions.joining(seats, database, _ -> SeparateTransaction.NONE)
                         .start(client, database)) {
             client.append(Append.of(
                     Event.of("SeatSold", "show:gig", "seat:poison"), Event.of("SeatSold", "show:gig", "seat:A1")));

@@ -47,6 +47,9 @@ sealed interface Dialect permits PostgresDialect, SqliteDialect {
      */
     int begin(Sql sql, String view, String instance) throws SQLException;
 
+    /** Has another transaction ended whenever the view's would be, and wait for locks no longer than that does. */
+    default void beginBeside(Sql own, Sql other) throws SQLException {}
+
     /** Comes first in a transaction that changes tables, and keeps out any other such until it ends. */
     void beginSchemaChange(Sql sql) throws SQLException;
 

@@ -25,6 +25,8 @@ final class PostgresDialect implements Dialect {
             "'" + LABEL + "' || to_regclass('kestrel_view_checkpoints')::oid || ' ' || ? || ' '";
 
     private static final String COLUMNS_DIFFER = "42P16";
+    private static final String ABORTED = "25P02";
+    private static final String LOCK_TIMEOUT = "2s";
 
     /** A transaction is spared for a second, because it, or its instance, may be newer than what the caller knows. */
     private static final String OVERDUE = """
@@ -48,7 +50,8 @@ final class PostgresDialect implements Dialect {
                 RETURN NULL;
             END $$""".formatted(Tables.FENCE_REFUSAL);
 
-    private record Session(int number, String instance) {}
+    /** @param serves the session of the view's transaction that it runs beside, or else its own number */
+    private record Session(int number, String instance, int serves) {}
 
     private final PostgresSessions sessions = new PostgresSessions();
 
@@ -97,7 +100,28 @@ final class PostgresDialect implements Dialect {
      */
     @Override
     public int begin(Sql sql, String view, String instance) throws SQLException {
-        return label(sql, "2s", LABEL_OF_VIEW + " || ?", hash(view), instance);
+        return label(sql, LOCK_TIMEOUT, LABEL_OF_VIEW + " || ?", hash(view), instance);
+    }
+
+    /** Its label ends with the session of the view's transaction, which tells {@link #endLostTransactions} that it is in use. */
+    @Override
+    public void beginBeside(Sql own, Sql other) throws SQLException {
+        String label;
+        try {
+            label = own.query(
+                            "SELECT current_setting('application_name') || ' ' || pg_backend_pid()",
+                            row -> row.getString(1))
+                    .get(0);
+        } catch (SQLException e) {
+            // The handler is on its way out, with a failure that this one would hide.
+            if (ABORTED.equals(e.getSQLState())) return;
+            throw e;
+        }
+        other.query(
+                "SELECT set_config('application_name', ?, true), set_config('lock_timeout', ?, true)",
+                row -> true,
+                label,
+                LOCK_TIMEOUT);
     }
 
     /** The idle timeout frees the lock if its holder freezes. The label is no instance's, so nobody ends the transaction. */
@@ -150,13 +174,14 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public int endLostTransactions(Sql sql, String view, String instance, IntPredicate isInUse) throws SQLException {
-        return endOverdue(sql, view, session -> session.instance().equals(instance) && !isInUse.test(session.number()));
+        return endOverdue(sql, view, session -> session.instance().equals(instance) && !isInUse.test(session.serves()));
     }
 
     private static int endOverdue(Sql sql, String view, Predicate<Session> which) throws SQLException {
         List<Session> overdue = sql.query(
-                "SELECT pid, split_part(application_name, ' ', 4) " + OVERDUE,
-                row -> new Session(row.getInt(1), row.getString(2)),
+                "SELECT pid, split_part(application_name, ' ', 4), COALESCE(NULLIF(split_part(application_name, ' ', 5), '')::int, pid) "
+                        + OVERDUE,
+                row -> new Session(row.getInt(1), row.getString(2), row.getInt(3)),
                 hash(view));
         int ended = 0;
         for (Session session : overdue) {

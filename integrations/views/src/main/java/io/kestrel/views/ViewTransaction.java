@@ -109,6 +109,14 @@ public final class ViewTransaction {
         return guard.connection();
     }
 
+    /**
+     * For a framework that has just begun a transaction on another connection to this database, and will end it before the
+     * handler returns. If this instance freezes, its successor then ends that one too, and does not wait for its locks.
+     */
+    public void runsBeside(Connection other) throws SQLException {
+        dialect.beginBeside(new Sql(connection), new Sql(other));
+    }
+
     private Prepared prepare(String statement) throws SQLException {
         int statements = CommitGuard.requireNoEnd(dialect.syntax(), statement);
         return new Prepared(connection.prepareStatement(Tables.resolve(view, statement)), statements);

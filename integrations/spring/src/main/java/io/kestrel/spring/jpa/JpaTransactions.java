@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.orm.jpa.JpaTransactionManager;
@@ -18,7 +17,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  * With JPA on the class path, its manager runs every transactional method. That joins only a transaction with an entity manager,
  * so a view's handler gets one for each persistence unit on its database.
  */
-public final class JpaTransactions implements Function<DataSource, Supplier<SeparateTransaction>> {
+public final class JpaTransactions implements Function<DataSource, Function<ViewTransaction, SeparateTransaction>> {
     private final BeanFactory beans;
 
     public JpaTransactions(BeanFactory beans) {
@@ -26,29 +25,29 @@ public final class JpaTransactions implements Function<DataSource, Supplier<Sepa
     }
 
     @Override
-    public Supplier<SeparateTransaction> apply(DataSource database) {
+    public Function<ViewTransaction, SeparateTransaction> apply(DataSource database) {
         List<JpaTransactionManager> managers = new ArrayList<>();
         for (PlatformTransactionManager manager : beans.getBeanProvider(PlatformTransactionManager.class)) {
             if (manager instanceof JpaTransactionManager jpa && database.equals(jpa.getDataSource())) managers.add(jpa);
         }
-        return () -> bind(managers);
+        return sql -> bind(managers, sql);
     }
 
-    private static SeparateTransaction bind(List<JpaTransactionManager> managers) {
+    private static SeparateTransaction bind(List<JpaTransactionManager> managers, ViewTransaction sql) {
         List<OpenedOnUse> units = new ArrayList<>();
         for (JpaTransactionManager manager : managers) {
             EntityManagerFactory factory = manager.getEntityManagerFactory();
             // Two managers may share a factory.
             if (factory != null && !TransactionSynchronizationManager.hasResource(factory))
-                units.add(OpenedOnUse.bind(manager, factory));
+                units.add(OpenedOnUse.bind(manager, factory, sql));
         }
         return new Bound(units);
     }
 
     private record Bound(List<OpenedOnUse> units) implements SeparateTransaction {
         @Override
-        public void commit(ViewTransaction sql) throws SQLException {
-            for (OpenedOnUse unit : units) unit.commit(sql);
+        public void commit() throws SQLException {
+            for (OpenedOnUse unit : units) unit.commit();
         }
 
         @Override

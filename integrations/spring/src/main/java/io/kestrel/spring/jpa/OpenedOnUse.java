@@ -6,6 +6,7 @@ import io.kestrel.views.ViewTransaction;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import java.lang.reflect.Method;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.JpaTransactionManager;
 import org.springframework.orm.jpa.SharedEntityManagerCreator;
+import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.util.ReflectionUtils;
@@ -35,20 +37,22 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
 
     private final JpaTransactionManager manager;
     private final EntityManagerFactory factory;
+    private final ViewTransaction sql;
     private @Nullable EntityManager opened;
     private boolean begun;
 
-    private OpenedOnUse(JpaTransactionManager manager, EntityManagerFactory factory) {
+    private OpenedOnUse(JpaTransactionManager manager, EntityManagerFactory factory, ViewTransaction sql) {
         // This one is never used. Spring 7 passes over a holder that was made with none.
         super(SharedEntityManagerCreator.createSharedEntityManager(factory));
         this.manager = manager;
         this.factory = factory;
+        this.sql = sql;
         setTransactionActive(true);
         setSynchronizedWithTransaction(true);
     }
 
-    static OpenedOnUse bind(JpaTransactionManager manager, EntityManagerFactory factory) {
-        OpenedOnUse holder = new OpenedOnUse(manager, factory);
+    static OpenedOnUse bind(JpaTransactionManager manager, EntityManagerFactory factory, ViewTransaction sql) {
+        OpenedOnUse holder = new OpenedOnUse(manager, factory, sql);
         TransactionSynchronizationManager.bindResource(factory, holder);
         return holder;
     }
@@ -58,13 +62,16 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
         try {
             if (opened == null)
                 opened = (EntityManager) Objects.requireNonNull(ReflectionUtils.invokeMethod(CREATE, manager));
-            if (!begun) opened.getTransaction().begin();
+            EntityManager entities = opened;
+            if (begun) return entities;
+            entities.getTransaction().begin();
             begun = true;
-            return opened;
-        } catch (RuntimeException e) {
+            onConnectionOf(entities, sql::runsBeside);
+            return entities;
+        } catch (RuntimeException | SQLException e) {
             // Spring may have asked in order to mark a failure, and the handler may catch this.
             setRollbackOnly();
-            throw e;
+            throw new CannotCreateTransactionException("could not begin JPA's transaction for a view's handler", e);
         }
     }
 
@@ -76,13 +83,13 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
     }
 
     @Override
-    public void commit(ViewTransaction sql) throws SQLException {
+    public void commit() throws SQLException {
         EntityManager entities = begun ? opened : null;
         // Hibernate's commit of a marked transaction rolls it back and throws nothing.
         if (isRollbackOnly() || (entities != null && entities.getTransaction().getRollbackOnly()))
             throw new UnexpectedRollbackException("JPA failed in a view's handler, which went on");
         if (entities == null) return;
-        requireNotAborted(entities);
+        onConnectionOf(entities, OpenedOnUse::requireNotAborted);
         // Once it holds its rows' locks, no instance that takes the view over later can write them first.
         entities.flush();
         SpringTransactions.requireSound(sql);
@@ -91,11 +98,21 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
     }
 
     /** PostgreSQL does the same after any failed statement, and JPA does not mark them all: not a lock's timeout, for one. */
-    private void requireNotAborted(EntityManager entities) throws SQLException {
+    private static void requireNotAborted(Connection connection) throws SQLException {
+        try (Statement probe = connection.createStatement()) {
+            probe.execute("SELECT 1");
+        }
+    }
+
+    private interface JdbcWork {
+        void run(Connection connection) throws SQLException;
+    }
+
+    private void onConnectionOf(EntityManager entities, JdbcWork work) throws SQLException {
         ConnectionHandle handle = manager.getJpaDialect().getJdbcConnection(entities, false);
         if (handle == null) return;
-        try (Statement probe = handle.getConnection().createStatement()) {
-            probe.execute("SELECT 1");
+        try {
+            work.run(handle.getConnection());
         } finally {
             manager.getJpaDialect().releaseJdbcConnection(handle, entities);
         }
