@@ -161,6 +161,11 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A restore of a backup of format 5 made a folder that said format 4](bugs/restored-folder-names-too-old-a-format.md)
 - [Slow clocks released holds early](bugs/slow-clocks-release-holds.md)
 - [A voter that missed a vouch and the replacement of the others never rejoined](bugs/voter-that-knows-nobody-misses-a-vouch.md)
+- [The events of a batch shared one Spring transaction](bugs/events-share-a-spring-transaction.md)
+- [A frozen instance's JPA transaction overwrote newer values, or blocked its successor](bugs/frozen-instances-jpa-transaction.md)
+- [What an after-commit listener published in a view was not heard](bugs/listeners-event-is-not-heard.md)
+- [A lock wait in an after-commit listener parked sound events](bugs/listeners-outage-parks-sound-events.md)
+- [A promotion waited for ever on a disk that showed room](bugs/promotion-waits-for-ever-on-a-quota.md)
 
 ## From `2f8ca06c` to `d09e3105`
 
