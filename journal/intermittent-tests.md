@@ -133,6 +133,8 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 `FollowUpsTest.undoingAStepBackReleasesNoHoldEarly` failed once on busy cores, of [a bug](bugs/drifted-or-corrected-clocks-release-holds.md). `ShortTortureTest.consumersKeepTheirPromises…` broke
 `ANSWERED_IN_TIME` once, on cores that four builds shared, while nodes' threads waited 4.7 s for one. That was not traced further.
 
+On `d5d18390`, 98 classes that had changed since `acd71a77` ran five times on four busy cores. The same test of `FollowUpsTest` failed in two rounds, [for two other causes](bugs/drifted-or-corrected-clocks-release-holds.md), and nothing else did.
+
 ## Full runs of CI
 
 | Commit | Machine | Outcome |
@@ -148,6 +150,9 @@ Violations of the promise that the bug is meant to break. 0 is a miss.
 | `eea36ca2` | CI's | **Failed** `RejoinTest` and `NewHistoryTest`: [a rival named an old predecessor](bugs/convoy-rival-names-an-old-predecessor.md) |
 | `024a41bc` | 24 cores, beside other work | **Failed** `ChargedMemoryTest`, in 29 minutes: [a charge was too low](bugs/charges-below-the-live-heap.md#a-deeper-stack) |
 | `001e14f2` | Beside a few reproductions | Passed, in 20 minutes |
+| `d5d18390` | Beside a few reproductions | Passed, in 20 minutes |
+| `d5d18390` | CI's | **Failed** `ChargedMemoryTest`: [it stored its loads](bugs/memory-test-stored-its-loads.md) |
+| `1744c32c` | Beside other work, at a load of up to 110 | Passed, in 23 minutes |
 
 Of `6591d2ad`'s five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
 `ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).

@@ -34,3 +34,6 @@ its start. `alsoBeforeARestartedVoterHasHeardTheOthers` keeps one waiting for th
   A sole voter hears nobody, and keeps a gap of one round, 50 ms.
 - The test waited in vain for a voter's note of the step. That was its own mistake: a voter that has not applied the first event yet rightly takes the step for a correction. It now steps the clocks once
   every voter has the event. That miss was not forced.
+
+An independent reading found that test's assertions as strict as before, but no test now has a voter whose log is empty at the step. It also suspects that a slow voter which restarts beside voters of
+`d09e3105` can take its second answer for a leap, which would make holds late. Neither was followed up.

@@ -23,6 +23,7 @@
 **Cost.** An answer about the clock has about 20 bytes more for each voter. `d09e3105` ignores them, and sends none. A follow-up that is pending through such a
 leap is late by at most the leap, or by as long as the log's time stood still. What was left of a nack's delay at a power cut is now left afterwards.
 And while the log is ahead of the clocks, a nack's delay begins again with each leader, which it did not before. An independent check saw one of 12 s last over 28.
+`aNacksDelayDoesNotBeginAgainWhileTheLogIsAhead` is expected to fail.
 
 **Still open.** If the two voters stop before the third returns, nothing remembers that their time was behind, and the leap passes for an outage that was measured.
 `norIfItReturnsAsTheOthersStart` is expected to fail. By reading, so it is if the third is elected within a second of its return. The fix to try is to keep the
