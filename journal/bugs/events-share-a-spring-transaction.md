@@ -24,3 +24,13 @@ it. Spring does so inside any transaction of another manager, since it asks only
 listeners need that to be so. Flushing such a session would also save entities that were changed but never meant to be saved,
 and JPA has no standard way to ask whether one is dirty. Neither was built.
 `aBareWriteThroughJpaOnAnotherDatabaseIsKeptOrRefused` is expected to fail.
+
+## Review
+
+An independent check of this fix found three more things, with no fault.
+
+- **What JPA published as it flushed, as from `@PostPersist`, reached no listener.** The flush had moved behind the event's transaction. It is now inside.
+  `whatJpaPublishesAsItFlushesIsHeard` was seen to fail.
+- **Open, and caused by this fix:** with no callback, JPA commits at the batch's end, but takes its locks at each event's. A later event's `REQUIRES_NEW` then waits for its own thread.
+  Before, that write was lost. `jpasLocksEndWithTheirEvent` is expected to fail. Not tried: committing after every event. A later event's failure would then repeat each earlier write.
+- The guide said that a callback's failure outside the database is only logged. One in a transactional method, or in `afterCommit()`, has always failed the event. Only the guide was changed.

@@ -32,8 +32,11 @@ public final class SpringTransactions {
     public interface SeparateTransaction extends AutoCloseable {
         SeparateTransaction NONE = new SeparateTransaction() {};
 
-        /** Sends the writes that it has held back, and drops what it has read, so that the next event reads afresh. */
-        default void flushAndForget() {}
+        /** Sends the writes that it has held back. That may publish events. */
+        default void flush() {}
+
+        /** Drops what it has read, so that the next event reads afresh. */
+        default void forget() {}
 
         /** Throws unless all its work is committed, which it is only while the view's transaction is sound. */
         default void commit() throws SQLException {}
@@ -77,7 +80,7 @@ public final class SpringTransactions {
                     : List.of(events);
             for (List<StoredEvent> call : calls) {
                 transact(transaction -> view.handler().handle(call, transaction));
-                separate.flushAndForget();
+                separate.forget();
             }
             separate.commit();
         } finally {
@@ -99,6 +102,7 @@ public final class SpringTransactions {
                 TransactionSynchronizationUtils.triggerBeforeCompletion();
             }
             requireCommittable();
+            separate.flush();
             // With nobody to tell, the commit waits for the batch's end, so that a later event's failure repeats no
             // write.
             if (!TransactionSynchronizationManager.getSynchronizations().isEmpty()) {

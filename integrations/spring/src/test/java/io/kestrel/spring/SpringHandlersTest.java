@@ -20,6 +20,7 @@ import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.Id;
 import jakarta.persistence.PersistenceException;
+import jakarta.persistence.PostPersist;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.context.PayloadApplicationEvent;
 import org.springframework.context.support.GenericApplicationContext;
+import org.springframework.dao.DataAccessException;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.support.JdbcTransactionManager;
@@ -75,10 +77,17 @@ class SpringHandlersTest {
         @Id
         String name;
 
+        transient Runnable onStored = () -> {};
+
         Fan() {}
 
         Fan(String name) {
             this.name = name;
+        }
+
+        @PostPersist
+        void stored() {
+            onStored.run();
         }
     }
 
@@ -233,6 +242,37 @@ class SpringHandlersTest {
 
         assertThat(heard).containsExactly("ada before", "bo before", "cy before");
         assertThat(fans()).hasSize(6).contains("ada after", "bo after", "cy after");
+    }
+
+    @Test
+    void whatJpaPublishesAsItFlushesIsHeard() throws Exception {
+        listen(TransactionPhase.AFTER_COMMIT, heard::add);
+
+        run((name, _) -> {
+            Fan fan = new Fan(name);
+            fan.onStored = () -> application.publishEvent(name);
+            entities.persist(fan);
+        });
+
+        assertThat(heard).containsExactly("ada", "bo", "cy");
+    }
+
+    @Test
+    void jpasLocksEndWithTheirEvent() throws Exception {
+        JdbcTemplate apart = new JdbcTemplate(new DriverManagerDataSource(database.getUrl()));
+
+        run((fan, _) -> {
+            if (fan.equals("ada")) entities.merge(new Fan(fan));
+            if (!fan.equals("bo")) return;
+            try {
+                apart.execute("SET lock_timeout = '200ms'; INSERT INTO fans VALUES ('ada') ON CONFLICT DO NOTHING");
+            } catch (DataAccessException waited) {
+                heard.add(fan);
+            }
+        });
+
+        if (!heard.isEmpty()) abort("expected failure: another transaction waits for an earlier event's JPA write");
+        assertThat(fans()).containsExactly("ada");
     }
 
     @Test

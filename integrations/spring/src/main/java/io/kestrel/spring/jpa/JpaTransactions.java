@@ -51,8 +51,13 @@ public final class JpaTransactions implements Function<DataSource, Function<View
         }
 
         @Override
-        public void flushAndForget() {
-            units.forEach(OpenedOnUse::flushAndForget);
+        public void flush() {
+            units.forEach(OpenedOnUse::flush);
+        }
+
+        @Override
+        public void forget() {
+            units.forEach(OpenedOnUse::forget);
         }
 
         @Override

@@ -76,10 +76,13 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
     }
 
     @Override
-    public void flushAndForget() {
-        if (opened == null) return;
-        if (begun) opened.flush();
-        opened.clear();
+    public void flush() {
+        if (begun && opened != null) opened.flush();
+    }
+
+    @Override
+    public void forget() {
+        if (opened != null) opened.clear();
     }
 
     @Override
