@@ -266,3 +266,6 @@ Each change was read by someone who had not written it. Tests that only gained c
 | `OverloadTest` | Its fake node answers each call when it is ready | As strict: the same assertions and limits |
 | `PromoteTest`, up to `acd71a77` | Helpers moved to `PromotionFixture`, and cases were added | Stricter |
 | `TicketsAppTest`, up to `acd71a77` | Standing tickets count towards a fan's six, so nobody buys 35, and the exact counts rose | No test was left with the price of several tickets. Restored: two cost €40, and leave €210. |
+| `ChargedMemoryTest` | Its stall takes flat groups, and a case that stores its load does not count | At least as strict |
+| `FollowUpsTest.stepBackFor` | The clocks step once every voter has the first event | The same assertions. It no longer meets a voter whose log is empty. |
+| `SpringHandlersTest` | Callbacks may be heard more than once, and one `persist` is a `merge` | The guide allows both. **Looser than it could be:** no case with a batch of one demands exactly once. |
