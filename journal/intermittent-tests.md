@@ -153,6 +153,10 @@ On `d5d18390`, 98 classes that had changed since `acd71a77` ran five times on fo
 | `d5d18390` | Beside a few reproductions | Passed, in 20 minutes |
 | `d5d18390` | CI's | **Failed** `ChargedMemoryTest`: [it stored its loads](bugs/memory-test-stored-its-loads.md) |
 | `1744c32c` | Beside other work, at a load of up to 110 | Passed, in 23 minutes |
+| `b23d2629` | Beside other work, at a load of about 90 | **Failed** `DamageAtStartTest`, in its set-up |
+
+`DamageAtStartTest` stops n1 and at once replaces n2. By its log n2 led, and handed over to n1, of which its knowledge was a heartbeat old. It then rightly answered that the call is to be
+repeated, which the test did not do. It now repeats it after that one answer. The miss was not forced, and nobody else has checked this change.
 
 Of `6591d2ad`'s five, a warning of the analysis, `ConsoleTest` and `IdleConnectionsTest` came of new changes, and were mended.
 `ArchiveCatchUpTest` met [a bug](bugs/garbled-answers-get-too-few-tries.md).

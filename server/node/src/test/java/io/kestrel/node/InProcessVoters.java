@@ -12,6 +12,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
@@ -58,10 +60,20 @@ final class InProcessVoters implements AutoCloseable {
     void replaceVoter(String replaced) throws IOException {
         String id = nameAnother();
         start(id);
-        node(awaitOne(NodeStatus.Role.LEADER))
-                .administration()
-                .replaceVoter(replaced, id, address(id))
-                .join();
+        await(() -> {
+            try {
+                node(awaitOne(NodeStatus.Role.LEADER))
+                        .administration()
+                        .replaceVoter(replaced, id, address(id))
+                        .join();
+                return true;
+            } catch (CompletionException e) {
+                // A leader that replaces itself may hand over to a voter that has only just stopped.
+                if (e.getCause() instanceof UnavailableException refusal
+                        && String.valueOf(refusal.getMessage()).contains("did not take over")) return false;
+                throw e;
+            }
+        });
         stop(replaced);
         await(() -> status(id).ready());
     }
