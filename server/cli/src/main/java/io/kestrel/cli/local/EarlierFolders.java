@@ -76,7 +76,7 @@ public final class EarlierFolders {
     private static List<Checkpoint> changesAfter(long index, Path data) {
         List<Checkpoint> changes = new ArrayList<>();
         try {
-            if (FormatFile.inspect(data, EntryFormat.NEWEST).format() == EntryFormat.NEWEST) return changes;
+            if (FormatFile.inspect(data, EntryFormat.NEWEST).format() >= EntryFormat.EXTENDED_RECORDS) return changes;
             LogSalvage.readEntriesAfter(index, data.resolve("log"), entry -> {
                 if (entry.kind() == LogEntry.Kind.CONFIGURATION)
                     changes.add(new Checkpoint(

@@ -16,10 +16,12 @@ import java.util.OptionalInt;
  * @param newestFormat of log entries
  */
 public record Versions(String release, int oldestProtocol, int newestProtocol, int newestFormat) {
-    private static final int PROTOCOL = 5;
+    public static final int PROTOCOL = 6;
 
-    /** A peer of protocol 3 is refused: it vouches within a history, and keeps to no limits on a change of voters. */
-    public static final Versions CURRENT = new Versions(readRelease(), 4, PROTOCOL, EntryFormat.NEWEST);
+    /** The newest that the previous release speaks, and the oldest that this one does. */
+    public static final int PREVIOUS_PROTOCOL = 5;
+
+    public static final Versions CURRENT = new Versions(readRelease(), PREVIOUS_PROTOCOL, PROTOCOL, EntryFormat.NEWEST);
 
     /** The builds that spoke protocol 1 said no more about themselves. */
     static final Versions BEFORE_RANGES = new Versions("unknown", 1, 1, EntryFormat.OLDEST);

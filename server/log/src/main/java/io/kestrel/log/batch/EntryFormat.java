@@ -23,8 +23,14 @@ public final class EntryFormat {
     /** Control records, consumers' rows and barriers may have kinds and fields that format 4 lacks. A batch keeps that layout. */
     public static final int EXTENDED_RECORDS = 5;
 
+    /**
+     * Delays count elapsed time, and control records, rows and barriers may have kinds and fields that format 5 lacks. A batch
+     * keeps its layout.
+     */
+    public static final int ELAPSED_TIME = 6;
+
     public static final int OLDEST = EVENTS_ONLY;
-    public static final int NEWEST = EXTENDED_RECORDS;
+    public static final int NEWEST = ELAPSED_TIME;
 
     /** In every format a batch begins with its hash, and then this number. */
     private static final int OFFSET = 16;
