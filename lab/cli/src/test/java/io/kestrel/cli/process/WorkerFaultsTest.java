@@ -84,20 +84,16 @@ class WorkerFaultsTest extends RealProcessTest {
 
     @ParameterizedTest
     @EnumSource
-    void parkingLetsLaterMessagesGoBesideAHandlerThatHangs(ScriptedWorker worker) {
+    void aHandlerThatHangsKeepsItsKeyAlthoughItsMessageIsParked(ScriptedWorker worker) throws Exception {
         consumers.put(BY_FAN.ackWithin(Duration.ofSeconds(1)));
-        append("Hung", "fan:ada");
-        append("Refunded", "fan:ada");
+        beginASlowSale(worker);
 
-        launch(worker, 2);
+        await("the parking", () -> consumers.list().getFirst().parked() == 1);
 
-        await("the refund", () -> Files.exists(dir.resolve("Refunded")));
+        assertThat(consumers.receive(CONSUMER, 1, Duration.ofSeconds(1))).isEmpty();
         consumers.put(BY_FAN.ackWithin(Duration.ofHours(1)));
-        append("Slow", "fan:bob");
-        await("a busy worker", () -> Files.exists(dir.resolve("Slow")));
         changeLeader();
-        append("Sold", "fan:ada");
-        await("the next sale", () -> Files.exists(dir.resolve("Sold")));
+        requireThatOnlyItsKeyWaits();
     }
 
     @ParameterizedTest

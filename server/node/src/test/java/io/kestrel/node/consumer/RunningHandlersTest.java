@@ -1,7 +1,6 @@
 package io.kestrel.node.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Query;
@@ -90,7 +89,6 @@ class RunningHandlersTest {
                 .flatMap(worker -> worker.jobs.stream())
                 .map(job -> job.lease.position())
                 .distinct()
-                .filter(position -> !world.mayBePassed(position))
                 .map(position -> Objects.requireNonNull(world.log.get(position)))
                 .toList();
         for (MessageOutline one : running) {
@@ -168,19 +166,29 @@ class RunningHandlersTest {
         assertThat(world.deal(9)).hasSize(1);
     }
 
-    @Test
-    void aFrozenWorkersHandlerKeepsItsKey() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSilentWorkerLosesItsKeyAndHasItBackOnceItIsHeard(boolean changesLeader) {
         var world = withTwoMessagesOfAKey(BY_FAN);
-        new Worker(world, 1).receive(1, 0);
-
+        var worker = new Worker(world, 1);
+        worker.receive(1, 0);
+        if (changesLeader) world.changeLeader();
         for (int second = 0; second < 31; second++) world.pass(1);
+        assertThat(dealsTheLast(world)).isTrue();
 
-        assumeFalse(dealsTheSecond(world), "expected failure: a handler overlaps once its worker is silent for 15 s");
+        worker.receive(1, 0);
+        world.append(1, false, "fan:ada");
+
+        assertThat(dealsTheLast(world)).isFalse();
+        worker.ending(0);
+        worker.receive(0, 0);
+        assertThat(dealsTheLast(world)).isTrue();
     }
 
-    @Test
-    void aHandlerKeepsItsKeyOnceItsMessageIsParked() {
-        var world = withTwoMessagesOfAKey(BY_FAN.maxAttempts(1));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHandlerKeepsItsKeyOnceItsMessageIsParkedOrDiscarded(boolean isStrict) {
+        var world = withTwoMessagesOfAKey(BY_FAN.maxAttempts(1).strict(isStrict));
         var worker = new Worker(world, 1);
         for (int second = 0; second < 40 && world.parked.isEmpty(); second++) {
             worker.receive(1, 0);
@@ -189,7 +197,12 @@ class RunningHandlersTest {
         }
 
         assertThat(world.parked).hasSize(1);
-        assumeFalse(dealsTheSecond(world), "expected failure: a handler overlaps once its message is parked");
+        assertThat(dealsTheLast(world)).isFalse();
+        world.unparkOne(false);
+        assertThat(dealsTheLast(world)).isFalse();
+
+        world.acknowledge(worker.jobs.getFirst().lease);
+        assertThat(dealsTheLast(world)).isTrue();
     }
 
     @ParameterizedTest
@@ -205,26 +218,25 @@ class RunningHandlersTest {
         if (changesLeader) world.changeLeader();
 
         world.dispatcher.confirm(worker.name, earlierEcho, List.of(), world.nowNanos);
-        assertThat(dealsTheSecond(world)).isFalse();
+        assertThat(dealsTheLast(world)).isFalse();
         for (int second = 0; second < 2; second++) worker.receive(1, 0);
-        assertThat(dealsTheSecond(world)).isFalse();
+        assertThat(dealsTheLast(world)).isFalse();
 
         worker.ending(0);
         worker.receive(0, 0);
-        assertThat(dealsTheSecond(world)).isTrue();
+        assertThat(dealsTheLast(world)).isTrue();
     }
 
     @Test
-    void aLostAnswerCostsAWorkerThatDoesNotConfirmNoAttempt() {
+    void anAttemptIsAMessageThatWasHandedOn() {
         var world = withTwoMessagesOfAKey(BY_FAN);
-        // Its node confirms for it.
-        world.deal(1);
+        world.offer(1, Long.MAX_VALUE);
+        world.pass(32);
+        assertThat(world.deal(1)).map(Dealt::attempt).containsExactly(1);
 
         world.pass(31);
 
-        assumeFalse(
-                world.deal(1).getFirst().attempt() > 1,
-                "expected failure: a worker that does not confirm loses an attempt with a lost answer");
+        assertThat(world.deal(1)).map(Dealt::attempt).containsExactly(2);
     }
 
     private static DispatcherSimulation withTwoMessagesOfAKey(ConsumerDefinition consumer) {
@@ -235,7 +247,7 @@ class RunningHandlersTest {
         return world;
     }
 
-    private static boolean dealsTheSecond(DispatcherSimulation world) {
+    private static boolean dealsTheLast(DispatcherSimulation world) {
         world.workOff(_ -> true);
         return !world.unacknowledged.contains(world.log.lastKey());
     }
