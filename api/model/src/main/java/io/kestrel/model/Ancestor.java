@@ -13,6 +13,7 @@ import java.util.UUID;
  * @param sharedThrough the positions up to here mean the same events in this history and in the cluster's
  * @param sameCluster false if a restore lies between the two whose parent was not declared dead, as in a rehearsal
  * @param terms of the entries beyond {@code sharedThrough} that plain vouches kept
+ * @param forgotten by the word of the node's operator, no caller holds a lost position of this history
  */
 public record Ancestor(
         UUID history,
@@ -21,7 +22,8 @@ public record Ancestor(
         Position sharedThrough,
         Followers followers,
         boolean sameCluster,
-        List<TermEnd> terms) {
+        List<TermEnd> terms,
+        boolean forgotten) {
     public Ancestor {
         terms = List.copyOf(terms);
     }
@@ -33,7 +35,18 @@ public record Ancestor(
             Position sharedThrough,
             Followers followers,
             boolean sameCluster) {
-        this(history, cause, fork, sharedThrough, followers, sameCluster, List.of());
+        this(history, cause, fork, sharedThrough, followers, sameCluster, List.of(), false);
+    }
+
+    public Ancestor(
+            UUID history,
+            Cause cause,
+            ForkPoint fork,
+            Position sharedThrough,
+            Followers followers,
+            boolean sameCluster,
+            List<TermEnd> terms) {
+        this(history, cause, fork, sharedThrough, followers, sameCluster, terms, false);
     }
 
     public enum Cause {
@@ -61,7 +74,11 @@ public record Ancestor(
     public record TermEnd(long term, Position position) {}
 
     public Ancestor withTerms(List<TermEnd> kept) {
-        return new Ancestor(history, cause, fork, sharedThrough, followers, sameCluster, kept);
+        return new Ancestor(history, cause, fork, sharedThrough, followers, sameCluster, kept, forgotten);
+    }
+
+    public Ancestor asForgotten() {
+        return new Ancestor(history, cause, fork, sharedThrough, followers, sameCluster, terms, true);
     }
 
     public static Optional<Ancestor> named(UUID history, List<Ancestor> ancestors) {

@@ -56,6 +56,7 @@ public final class StatusWire {
                 .setFollowers(AdminWire.Ancestor.Followers.valueOf(
                         ancestor.followers().name()))
                 .setSameCluster(ancestor.sameCluster())
+                .setForgotten(ancestor.forgotten())
                 .addAllTerms(ancestor.terms().stream()
                         .map(end -> AdminWire.Ancestor.TermEnd.newBuilder()
                                 .setTerm(end.term())
@@ -87,7 +88,8 @@ public final class StatusWire {
                 wire.getSameCluster(),
                 wire.getTermsList().stream()
                         .map(end -> new Ancestor.TermEnd(end.getTerm(), Position.of(end.getPosition())))
-                        .toList());
+                        .toList(),
+                wire.getForgotten());
     }
 
     public static NodeStatus fromWire(AdminWire.NodeStatus wire) {
