@@ -46,7 +46,7 @@ public class OldReads {
     }
 
     static void fill(LocalCluster cluster, int events) {
-        try (var client = KestrelClient.builder(cluster.grpcAddresses()).timeout(LIMIT).build()) {
+        try (var client = KestrelClient.builder(cluster.addressList()).timeout(LIMIT).build()) {
             for (int done = 0; done < events; ) {
                 List<Event> some = new ArrayList<>();
                 for (int i = 0; i < 250; i++) {

@@ -1,14 +1,18 @@
 package io.kestrel.model;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a cluster is found, and perhaps which one is meant: {@code ID@host:port,host:port}.
+ * Where a cluster is found, and which one is meant: {@code ID@host:port,host:port}. One address may go without the id, and
+ * then means whoever listens there.
  *
  * @param cluster if set, a node of any other is never used
  */
@@ -49,6 +53,51 @@ public record AddressList(@Nullable ClusterId cluster, List<String> addresses) {
     public static String requireAddress(String address) {
         if (ADDRESS.matcher(address).matches()) return address;
         throw new IllegalArgumentException("'" + address + "' is not a node's address; write host:port");
+    }
+
+    /**
+     * The cluster that a list with no id means, if a node that has a history has answered.
+     *
+     * @param answers by {@link HostAddress}
+     * @throws InvalidRequestException if they are of several clusters. Also if the list has several addresses, since the cluster
+     *     that is meant may be down at some of them while another answers at the rest.
+     */
+    public Optional<ClusterId> impliedCluster(Map<String, NodeStatus> answers) {
+        Optional<ClusterId> answering = ClusterId.ofAll(answers);
+        if (answering.isEmpty() || addresses.size() == 1) return answering;
+        throw InvalidRequestException.malformed(
+                "addresses",
+                "are several, so they need their cluster's id. If you mean the one that answers at %s, give %s"
+                        .formatted(
+                                HostAddress.describe(answers.keySet().stream()
+                                        .filter(host -> answers.get(host).history() != null)
+                                        .map(HostAddress::parse)
+                                        .toList()),
+                                new AddressList(answering.get(), addresses)));
+    }
+
+    /**
+     * Whether a cluster may only be paused or restarting, although others answer at some of its addresses. It decides between a
+     * wait and an error, and never which cluster is used.
+     *
+     * @param strangers what the others said, by {@link HostAddress}
+     * @param silent the addresses and hosts that let a request wait, as a paused node does
+     */
+    public static boolean mayBeAway(List<String> addresses, Map<String, NodeStatus> strangers, Set<String> silent) {
+        Set<String> taken = new HashSet<>();
+        strangers.forEach((host, node) -> {
+            taken.add(HostAddress.parse(host).address());
+            node.members().forEach(member -> taken.add(member.grpcAddress()));
+        });
+        List<String> left =
+                addresses.stream().filter(address -> !taken.contains(address)).toList();
+        return 2 * left.size() > addresses.size()
+                || silent.stream().anyMatch(host -> left.contains(host) || !addresses.contains(host));
+    }
+
+    /** The list as a framework would split it at its commas. */
+    public List<String> parts() {
+        return List.of(toString().split(",", -1));
     }
 
     @Override

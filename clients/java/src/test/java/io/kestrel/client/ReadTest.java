@@ -279,7 +279,8 @@ class ReadTest {
     @Test
     void statusSkipsAnAddressThatDoesNotAnswer() {
         cluster.nodes.get(0).kill();
-        try (KestrelClient client = KestrelClient.connect(cluster.nodes.get(0).address, cluster.nodes.get(1).address)) {
+        try (KestrelClient client = KestrelClient.connect(
+                cluster.history + "@" + cluster.nodes.get(0).address, cluster.nodes.get(1).address)) {
             assertThat(client.withTimeout(FakeCluster.PATIENCE).status().node()).isEqualTo("n1");
         }
     }

@@ -232,11 +232,11 @@ class KafkaRelayTest {
     }
 
     private Process startRelay(LocalCluster cluster) throws IOException {
-        return start(KafkaRelay.class.getName(), String.join(",", cluster.grpcAddresses()), CONSUMER, broker, TOPIC);
+        return start(KafkaRelay.class.getName(), String.join(",", cluster.addressList()), CONSUMER, broker, TOPIC);
     }
 
     private static KestrelClient clientOf(LocalCluster cluster) {
-        return KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build();
+        return KestrelClient.builder(cluster.addressList()).timeout(PATIENCE).build();
     }
 
     private static Position sell(KestrelClient kestrel, Event... events) {

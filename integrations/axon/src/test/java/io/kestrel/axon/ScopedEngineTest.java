@@ -87,7 +87,7 @@ class ScopedEngineTest {
         Secrets secrets = nodes.secrets().orElseThrow();
         var scope = new Scope(TypeSet.ALL, TypeSet.of(List.of("Seat*")), Scope.ANY_RATE);
         String token = secrets.tokens().add("office", Grant.APPEND, scope).orElseThrow();
-        return KestrelClient.builder(nodes.grpcAddresses())
+        return KestrelClient.builder(nodes.addressList())
                 .tls(secrets.authority())
                 .token(token)
                 .timeout(ThreeNodes.PATIENCE)

@@ -36,7 +36,7 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
         LocalCluster cluster = LocalCluster.start(ClusterOptions.in(dir).light());
         return new ThreeNodes(
                 cluster,
-                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build());
+                KestrelClient.builder(cluster.addressList()).timeout(PATIENCE).build());
     }
 
     /** Another cluster, restored from what this one holds now. */

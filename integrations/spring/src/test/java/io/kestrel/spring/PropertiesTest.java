@@ -47,7 +47,7 @@ class PropertiesTest {
                 LocalCluster.start(ClusterOptions.in(dir).nodes(1).light().secure(true))) {
             Secrets secrets = cluster.secrets().orElseThrow();
             ApplicationContextRunner writer = application.withPropertyValues(
-                    "kestrel.connect=127.0.0.1:1," + cluster.grpcAddresses().getFirst(),
+                    "kestrel.connect=127.0.0.1:1," + cluster.addressList().getFirst(),
                     "kestrel.timeout=2m",
                     "kestrel.token=" + secrets.secret(Grant.APPEND));
             ApplicationContextRunner byFile = writer.withPropertyValues("kestrel.ca=" + secrets.authority());

@@ -103,8 +103,7 @@ class SpringHandlersTest {
         });
         postgres = PostgresServer.start();
         cluster = LocalCluster.start(ClusterOptions.in(dir).nodes(1).light());
-        client =
-                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build();
+        client = KestrelClient.builder(cluster.addressList()).timeout(PATIENCE).build();
         client.append(Append.of(
                 Event.of("SeatSold", "fan:ada"), Event.of("SeatSold", "fan:bo"), Event.of("SeatSold", "fan:cy")));
     }

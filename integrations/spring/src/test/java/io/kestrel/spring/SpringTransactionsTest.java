@@ -50,7 +50,7 @@ class SpringTransactionsTest {
                 });
         try (LocalCluster cluster =
                         LocalCluster.start(ClusterOptions.in(dir).nodes(1).light());
-                KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
+                KestrelClient client = KestrelClient.builder(cluster.addressList())
                         .timeout(PATIENCE)
                         .build();
                 RunningView view = SpringTransactions.joining(seats, database, _ -> SeparateTransaction.NONE)
@@ -90,7 +90,7 @@ class SpringTransactionsTest {
                 }));
         try (LocalCluster cluster =
                         LocalCluster.start(ClusterOptions.in(dir).nodes(1).light());
-                KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
+                KestrelClient client = KestrelClient.builder(cluster.addressList())
                         .timeout(PATIENCE)
                         .build();
                 GenericApplicationContext application = new GenericApplicationContext()) {

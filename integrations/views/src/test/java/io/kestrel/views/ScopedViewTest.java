@@ -28,7 +28,7 @@ class ScopedViewTest {
     void aTokenThatReadsOnlyTheViewsTypesIsEnough(@TempDir Path dir) throws Exception {
         try (LocalCluster nodes = LocalCluster.start(
                         ClusterOptions.in(dir.resolve("nodes")).nodes(1).light().secure(true));
-                KestrelClient admin = KestrelClient.builder(nodes.grpcAddresses())
+                KestrelClient admin = KestrelClient.builder(nodes.addressList())
                         .credentials(nodes.credentials())
                         .timeout(PATIENCE)
                         .build();
@@ -62,7 +62,7 @@ class ScopedViewTest {
     private static KestrelClient readerOfSales(LocalCluster nodes) {
         Secrets secrets = nodes.secrets().orElseThrow();
         var scope = new Scope(TypeSet.ALL, TypeSet.of(List.of("SeatSold")), Scope.ANY_RATE);
-        return KestrelClient.builder(nodes.grpcAddresses())
+        return KestrelClient.builder(nodes.addressList())
                 .tls(secrets.authority())
                 .token(secrets.tokens().add("warehouse", Grant.READ, scope).orElseThrow())
                 .timeout(PATIENCE)

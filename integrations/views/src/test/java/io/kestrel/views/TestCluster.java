@@ -27,7 +27,7 @@ record TestCluster(LocalCluster nodes, KestrelClient client) implements AutoClos
                 .light());
         return new TestCluster(
                 nodes,
-                KestrelClient.builder(nodes.grpcAddresses()).timeout(PATIENCE).build());
+                KestrelClient.builder(nodes.addressList()).timeout(PATIENCE).build());
     }
 
     static ConditionFactory eventually() {

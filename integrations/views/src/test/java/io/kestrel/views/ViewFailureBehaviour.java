@@ -248,7 +248,7 @@ abstract class ViewFailureBehaviour extends ViewFixture {
                 restored.append(Collections.nCopies(1_000, event("C:3")));
             LocalNode node = restored.nodes().leader();
             node.pause();
-            try (KestrelClient client = KestrelClient.builder(restored.nodes().grpcAddresses())
+            try (KestrelClient client = KestrelClient.builder(restored.nodes().addressList())
                     .timeout(PATIENCE)
                     .build()) {
                 var retry = new ParkedRetry(

@@ -187,7 +187,7 @@ class ViewFaultsTest {
     }
 
     private Instance startInstance(String url) throws IOException {
-        instances.add(Instance.start(url, cluster.nodes().grpcAddresses()));
+        instances.add(Instance.start(url, cluster.nodes().addressList()));
         return instances.getLast();
     }
 

@@ -128,7 +128,7 @@ class ViewHistoryTest {
         poison.add("D3");
         Position last = sell("A", "D");
         KestrelClient client =
-                closedAfterwards(KestrelClient.builder(cluster.nodes().grpcAddresses())
+                closedAfterwards(KestrelClient.builder(cluster.nodes().addressList())
                         .timeout(PATIENCE)
                         .history(earlier)
                         .build());
@@ -274,7 +274,7 @@ class ViewHistoryTest {
     }
 
     private KestrelClient newClient() {
-        return KestrelClient.builder(cluster.nodes().grpcAddresses())
+        return KestrelClient.builder(cluster.nodes().addressList())
                 .timeout(PATIENCE)
                 .build();
     }

@@ -299,7 +299,7 @@ class HealingTest {
                             .code())
                     .isEqualTo(503);
         }
-        Verified online = verify("--connect", String.join(",", cluster.grpcAddresses()));
+        Verified online = verify("--connect", String.join(",", cluster.addressList()));
         assertThat(online.exitCode()).isOne();
         assertThat(online.output()).contains("NOT SOUND");
     }
@@ -351,7 +351,7 @@ class HealingTest {
     /** Both as the nodes run, and from their folders once they have stopped. */
     private void assertAllSound() {
         cluster.awaitReady();
-        Verified online = verify("--connect", String.join(",", cluster.grpcAddresses()));
+        Verified online = verify("--connect", String.join(",", cluster.addressList()));
         assertThat(online.exitCode()).as(online.output()).isZero();
         assertThat(online.output().split(": sound")).hasSize(cluster.nodes().size() + 1);
         cluster.stopAll();

@@ -72,7 +72,7 @@ class AppendOrderTest extends RealProcessTest {
         start(options(3).customise(spec -> spec.plusArguments("--max-entry-format", entryFormat)));
         List<String> addresses =
                 cluster.voters().stream().map(node -> node.spec().grpc()).toList();
-        AsyncClient client = closedAfterwards(KestrelClient.builder(addresses)
+        AsyncClient client = closedAfterwards(KestrelClient.builder(cluster.named(addresses))
                         .timeout(PATIENCE)
                         .shedExcess(false)
                         .build())

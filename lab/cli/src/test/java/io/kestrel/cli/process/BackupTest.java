@@ -77,7 +77,7 @@ class BackupTest extends SecureProcessTest {
         assertThat(committed(client.append(sale("new", "cy"))).first().value()).isEqualTo(head + 1);
         assertThat(client.history().orElseThrow()).isNotEqualTo(oldHistory);
 
-        KestrelClient pinned = closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+        KestrelClient pinned = closedAfterwards(KestrelClient.builder(cluster.addressList())
                 .history(oldHistory)
                 .timeout(PATIENCE)
                 .build());

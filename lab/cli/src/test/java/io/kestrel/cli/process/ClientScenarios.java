@@ -571,13 +571,13 @@ abstract class ClientScenarios extends HistoryScenarios {
                 DrivenClient stranger = new DrivenClient(newRunner())) {
             Secrets secrets = secure.secrets().orElseThrow();
             String authority = secrets.authority().toString();
-            client.connect(secure.grpcAddresses())
+            client.connect(secure.addressList())
                     .with("authority", authority)
                     .with("token", secrets.secret(Grant.ADMIN))
                     .expect("connected");
             client.buy(seat, fan).expect("accepted");
             client.subscribe(ofSeat, 0).first().is("event").has("writer", "admin");
-            stranger.connect(secure.grpcAddresses())
+            stranger.connect(secure.addressList())
                     .with("authority", authority)
                     .with("token", "wrong")
                     .expect("connected");
@@ -596,7 +596,7 @@ abstract class ClientScenarios extends HistoryScenarios {
             secure.startAll();
             secure.found();
             secure.awaitReady();
-            client.connect(secure.grpcAddresses())
+            client.connect(secure.addressList())
                     .with("authority", secrets.authority().toString())
                     .with("token", token)
                     .expect("connected");

@@ -89,7 +89,7 @@ class ConsumerMemoryTest extends RealProcessTest {
                 NAMES,
                 List.of(committed(kestrel.append(Append.of(Event.of("A")))).first()));
         try {
-            assertThat(closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+            assertThat(closedAfterwards(KestrelClient.builder(cluster.addressList())
                                     .timeout(Duration.ofSeconds(15))
                                     .build())
                             .consumers()

@@ -30,7 +30,12 @@ final class ProxiedCluster implements AutoCloseable {
         nodes = LocalCluster.start(ClusterOptions.in(dir).nodes(3).light().customise(this::behindProxies));
     }
 
+    /** With the cluster's id in front. */
     List<String> addresses() {
+        return nodes.named(bareAddresses());
+    }
+
+    List<String> bareAddresses() {
         return nodes.nodes().stream().map(node -> proxy.addressOf(node.id())).toList();
     }
 

@@ -10,13 +10,16 @@ final class PythonClientTest extends PythonScenarios {
 
     @Scenario
     void theExamplesOfItsReadmeWork() {
-        python("tests/check_readme.py", "README.md", cluster.addresses().getFirst());
+        python("tests/check_readme.py", "README.md", cluster.bareAddresses().getFirst());
     }
 
     @Scenario
     void theExampleOfTheProjectsReadmeWorks() {
         setRule(ReadmeTest.SIX_A_FAN);
-        python("tests/check_readme.py", "../../README.md", cluster.addresses().getFirst());
+        python(
+                "tests/check_readme.py",
+                "../../README.md",
+                cluster.bareAddresses().getFirst());
     }
 
     @Scenario

@@ -85,7 +85,7 @@ abstract class RealProcessTest {
 
     /** A client as applications have it, which settles every call. */
     final KestrelClient client() {
-        return closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+        return closedAfterwards(KestrelClient.builder(cluster.addressList())
                 .credentials(cluster.credentials())
                 .runtime(runtime)
                 .timeout(PATIENCE)

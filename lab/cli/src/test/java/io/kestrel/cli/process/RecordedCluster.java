@@ -21,7 +21,7 @@ final class RecordedCluster {
                 .customise(spec -> spec.id().equals(RECORDED) ? spec.plusJvmFlags(recordingFlags) : spec);
         try (var bucket = new FaultyBucket(dir.resolve("bucket"), 0);
                 var cluster = LocalCluster.start(ArchiveFixture.archivingTo(bucket.location(), options));
-                var client = KestrelClient.builder(cluster.grpcAddresses())
+                var client = KestrelClient.builder(cluster.addressList())
                         .timeout(RealProcessTest.PATIENCE)
                         .build()) {
             LocalNode recorded = cluster.node(RECORDED);

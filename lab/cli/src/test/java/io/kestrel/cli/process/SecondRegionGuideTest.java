@@ -30,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The drill as the guide has it, with TLS, while buyers race for seats. */
@@ -156,10 +155,17 @@ class SecondRegionGuideTest extends RealProcessTest {
     }
 
     private KestrelClient clientOfRegion(int region) throws IOException {
-        List<String> addresses = IntStream.rangeClosed(1, 3)
-                .mapToObj(number -> terminal.localise("10.0.%d.%d:50051".formatted(region, number)))
-                .toList();
-        return closedAfterwards(KestrelClient.builder(addresses)
+        String list = CommandRun.of(
+                        "status",
+                        "--json",
+                        "--connect=" + terminal.localise("10.0.%d.1:50051".formatted(region)),
+                        "--ca=" + dir.resolve("secrets/ca.pem"),
+                        "--token-file=" + dir.resolve("secrets/admin.token"),
+                        "--timeout=120")
+                .json()
+                .get("connect")
+                .asText();
+        return closedAfterwards(KestrelClient.builder(List.of(list))
                 .tls(dir.resolve("secrets/ca.pem"))
                 .token(Files.readString(dir.resolve("secrets/admin.token")).strip())
                 .timeout(PATIENCE)

@@ -55,7 +55,7 @@ abstract class SecureProcessTest extends RealProcessTest {
     }
 
     final KestrelClient clientWith(Supplier<String> token) {
-        return closedAfterwards(KestrelClient.builder(cluster.grpcAddresses())
+        return closedAfterwards(KestrelClient.builder(cluster.addressList())
                 .tls(secrets().authority())
                 .token(token)
                 .timeout(PATIENCE)

@@ -259,7 +259,7 @@ class TicketsAppTest extends RealProcessTest {
         String database = newPostgresDatabase();
         start(3);
         KestrelClient client = client();
-        String options = "--database '%s' --connect %s".formatted(database, String.join(",", cluster.grpcAddresses()));
+        String options = "--database '%s' --connect %s".formatted(database, String.join(",", cluster.addressList()));
         App first = startApp(options);
         first.post("friday/rush", "{}");
         await("sales", () -> first.get("friday").get("tickets").size() > 100);

@@ -164,7 +164,7 @@ class TlsTest extends SecureProcessTest {
     }
 
     private AppendResult appendWith(Credentials credentials) {
-        try (KestrelClient client = KestrelClient.builder(cluster.grpcAddresses())
+        try (KestrelClient client = KestrelClient.builder(cluster.addressList())
                 .credentials(credentials)
                 .timeout(BRIEFLY)
                 .build()) {

@@ -148,7 +148,7 @@ class TicketsOnAClusterTest {
         Booking lost = new Booking(Order.of(fan(1), show, "A1"), UUID.randomUUID(), sale.at());
 
         for (Booking booking : List.of(lost, sale)) {
-            try (KestrelClient restarted = KestrelClient.builder(cluster.grpcAddresses())
+            try (KestrelClient restarted = KestrelClient.builder(cluster.addressList())
                     .timeout(PATIENCE)
                     .build()) {
                 AppendResult refund =
@@ -214,7 +214,7 @@ class TicketsOnAClusterTest {
     void withTheRulesInTheStoreAHoldIsABareAppend() {
         RULES.setIn(client.admin());
         try (KestrelClient server =
-                KestrelClient.builder(cluster.grpcAddresses()).timeout(PATIENCE).build()) {
+                KestrelClient.builder(cluster.addressList()).timeout(PATIENCE).build()) {
             assertThat(server.admin().rules()).containsExactlyInAnyOrderElementsOf(RULES.forTheStore());
             BoxOffice office = new BoxOffice(server.async(), RULES, Checks.RULES);
 
@@ -301,7 +301,7 @@ class TicketsOnAClusterTest {
     void aCrowdAndItsSeatMapOutliveTheLeader(boolean frozen) throws InterruptedException {
         SERVERS.forEach(server -> server.count(Query.ALL));
         LocalNode leader = cluster.leader();
-        KestrelClient everyAddress = KestrelClient.builder(cluster.grpcAddresses())
+        KestrelClient everyAddress = KestrelClient.builder(cluster.addressList())
                 .runtime(runtime)
                 .timeout(PATIENCE)
                 .build();

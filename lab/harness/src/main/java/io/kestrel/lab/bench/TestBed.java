@@ -18,6 +18,8 @@ import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
+import io.kestrel.lab.net.OwnCluster;
+import io.kestrel.model.AddressList;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Rule;
@@ -42,7 +44,7 @@ public final class TestBed implements AutoCloseable {
     private final ClientRuntime runtime;
     private final @Nullable Deployment voters;
     private final Machines machines;
-    private final List<String> addresses;
+    private final AddressList addresses;
     private final Credentials credentials;
     private final Timeline timeline;
     private final ProcessUse processes;
@@ -60,13 +62,13 @@ public final class TestBed implements AutoCloseable {
             double scale) {
         this.voters = voters;
         machines = voters == null ? Machines.alone() : voters.machines();
-        this.addresses = addresses;
         this.credentials = credentials;
         this.timeline = timeline;
         // With fewer, the crowd fills the servers' own loops, and its wait is mostly for the driver.
         int mostThreads = Math.max(1, Runtime.getRuntime().availableProcessors() * (machines.areSeveral() ? 3 : 2) / 4);
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
+        this.addresses = OwnCluster.at(addresses, runtime, credentials);
         processes = new ProcessUse(this::pids, this::allocatedBytes);
         observer = newClient(TIMEOUT);
         ledger = new Ledger(observer.read(NodeCopy.HEAD).head());
@@ -160,12 +162,17 @@ public final class TestBed implements AutoCloseable {
 
     /** For a client in this machine's zone. */
     public KestrelClient.Builder clientBuilder() {
-        KestrelClient.Builder client = KestrelClient.builder(addresses).credentials(credentials);
+        KestrelClient.Builder client = KestrelClient.builder(addressList()).credentials(credentials);
         return machines.zone(machines.own()).map(client::zone).orElse(client);
     }
 
     public List<String> addresses() {
-        return addresses;
+        return addresses.addresses();
+    }
+
+    /** With the cluster's id, for a client or a command. */
+    public List<String> addressList() {
+        return addresses.parts();
     }
 
     public Credentials credentials() {

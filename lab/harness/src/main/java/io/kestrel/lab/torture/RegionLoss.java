@@ -137,7 +137,7 @@ record RegionLoss(
                             "the promoted log of " + voter + " is not the old one up to " + fork);
                 }
             }
-            try (var client = KestrelClient.builder(next.grpcAddresses())
+            try (var client = KestrelClient.builder(next.addressList())
                     .runtime(runtime)
                     .timeout(LIMIT)
                     .build()) {

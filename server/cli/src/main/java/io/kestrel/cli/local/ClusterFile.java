@@ -4,14 +4,21 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.log.io.Disk;
+import io.kestrel.model.ClusterId;
+import io.kestrel.model.StartupException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 
 /**
  * {@code cluster.json}, with which scripts drive and break a local cluster, and from which it is resumed.
@@ -67,5 +74,21 @@ public record ClusterFile(String cluster, boolean founded, String voters, List<N
         } catch (IOException e) {
             throw new ClusterException("Cannot write " + dir.resolve(NAME) + ": " + e, e);
         }
+    }
+
+    /** Empty before the founding. It is also empty while the disks differ, and the nodes must then prove to be one cluster. */
+    public Optional<ClusterId> idOnDisks(Path dir, List<Node> among) {
+        Set<UUID> histories = new HashSet<>();
+        for (Node node : among) {
+            if (NodeSpec.isReplica(node.id())) continue;
+            try {
+                UUID history = DataFolder.inspect(dir.resolve(node.id()), cluster, node.id())
+                        .history();
+                if (history != null) histories.add(history);
+            } catch (StartupException | UncheckedIOException unusable) {
+                // Its own node will not serve from it either.
+            }
+        }
+        return histories.size() == 1 ? histories.stream().findAny().map(ClusterId::new) : Optional.empty();
     }
 }

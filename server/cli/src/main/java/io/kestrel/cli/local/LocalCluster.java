@@ -3,6 +3,8 @@ package io.kestrel.cli.local;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.client.Credentials;
 import io.kestrel.gateway.access.Grant;
+import io.kestrel.model.AddressList;
+import io.kestrel.model.ClusterId;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -126,6 +128,23 @@ public final class LocalCluster implements AutoCloseable {
 
     public List<LocalNode> allBut(LocalNode one) {
         return nodes.stream().filter(node -> !node.id().equals(one.id())).toList();
+    }
+
+    /** What a client is given: every node's address, with the cluster's id in front once it is founded. */
+    public List<String> addressList() {
+        return named(grpcAddresses());
+    }
+
+    /** The same for some of its nodes, or for other ways to them. */
+    public List<String> named(List<String> addresses) {
+        ClusterFile file = file();
+        ClusterId id = file.idOnDisks(dir(), file.nodes())
+                .or(() -> voters().stream()
+                        .flatMap(node -> node.status().stream())
+                        .flatMap(status -> ClusterId.of(status).stream())
+                        .findFirst())
+                .orElse(null);
+        return new AddressList(id, addresses).parts();
     }
 
     public List<String> grpcAddresses() {
@@ -300,6 +319,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Writes {@code cluster.json}. Starting a node does so too. */
     public synchronized void save() {
+        file().writeTo(dir());
+    }
+
+    private ClusterFile file() {
         List<ClusterFile.Node> entries = nodes.stream()
                 .map(node -> new ClusterFile.Node(
                         node.id(),
@@ -311,7 +334,7 @@ public final class LocalCluster implements AutoCloseable {
                         node.logFile().toString(),
                         node.command()))
                 .toList();
-        new ClusterFile(name, founded, foundingVoters, entries).writeTo(dir());
+        return new ClusterFile(name, founded, foundingVoters, entries);
     }
 
     private boolean tryToFound(AtomicReference<String> refusal) {

@@ -45,7 +45,7 @@ final class TrainingLoad implements AutoCloseable {
         this.recorded = recorded;
         direct = NodeHandle.open(runtime, recorded.spec().grpc());
         for (int i = 0; i < CLIENTS; i++) {
-            clients.add(KestrelClient.builder(cluster.grpcAddresses())
+            clients.add(KestrelClient.builder(cluster.addressList())
                     .runtime(runtime)
                     .timeout(TIMEOUT)
                     .build());
@@ -53,7 +53,7 @@ final class TrainingLoad implements AutoCloseable {
         }
         direct.subscribe(Query.ALL, Position.START).forEach(_ -> {}, Runnable::run);
         // The first calls to a cold cluster on few cores take longer than the load's timeout.
-        try (KestrelClient admin = KestrelClient.builder(cluster.grpcAddresses())
+        try (KestrelClient admin = KestrelClient.builder(cluster.addressList())
                 .runtime(runtime)
                 .timeout(SETUP_TIMEOUT)
                 .build()) {

@@ -164,7 +164,7 @@ final class BenchRunner {
                 servers == null ? OptionalInt.empty() : OptionalInt.of(servers),
                 nodes,
                 dir,
-                addresses,
+                connect,
                 jvmFlags,
                 nodeArguments,
                 secure,

@@ -108,7 +108,7 @@ final class Demo {
 
     private boolean aRuleStopsACarelessClient() {
         try (KestrelClient client =
-                KestrelClient.builder(cluster.grpcAddresses()).timeout(TIMEOUT).build()) {
+                KestrelClient.builder(cluster.addressList()).timeout(TIMEOUT).build()) {
             narrator.accept(
                     "%nThose buyers checked before they bought. Now the three rules are set in the store itself,"
                             .formatted());

@@ -113,7 +113,7 @@ public final class TicketsCommand implements Callable<Integer> {
         cluster.awaitReady();
         output.note("Their files are in %s, and their console is at http://%s/"
                 .formatted(cluster.dir(), cluster.nodes().getFirst().spec().http()));
-        return KestrelClient.builder(cluster.grpcAddresses()).build();
+        return KestrelClient.builder(cluster.addressList()).build();
     }
 
     /** Ctrl-C waits for this, or a node could be started in a folder that has just been deleted. */

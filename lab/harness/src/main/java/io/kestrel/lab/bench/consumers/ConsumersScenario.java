@@ -81,7 +81,7 @@ public final class ConsumersScenario implements Scenario {
                             .ackWithin(ACK_WITHIN));
             while (workers.size() < WORKERS) {
                 Path notes = run.newFolder("worker").resolve("notes").toAbsolutePath();
-                workers.put(notes, WorkerProcess.start(CONSUMER, notes, bed.addresses()));
+                workers.put(notes, WorkerProcess.start(CONSUMER, notes, bed.addressList()));
             }
             Pacer.sleep(plan.warmUp());
 

@@ -3,6 +3,7 @@ package io.kestrel.lab.bench.fleet;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.ClientRuntime;
+import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.audit.LogDigest;
@@ -12,6 +13,7 @@ import io.kestrel.lab.bench.hosts.HostBarrier;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Waits;
+import io.kestrel.lab.net.OwnCluster;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
 import java.io.IOException;
@@ -23,12 +25,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** One machine's processes, and its part in each stage. */
 public final class Host implements AutoCloseable {
@@ -43,7 +47,7 @@ public final class Host implements AutoCloseable {
     private final Layout layout;
     private final HostBarrier barrier;
     private final ClientRuntime runtime = ClientRuntime.start(4);
-    private final KestrelClient observer;
+    private @Nullable KestrelClient observer;
     private final Map<Integer, FleetNode> nodes = new TreeMap<>();
     private final List<ServerProcess> servers = new ArrayList<>();
 
@@ -54,10 +58,6 @@ public final class Host implements AutoCloseable {
         folder = run.newFolder("host" + number);
         layout = new Layout(plan, run.options(), folder);
         barrier = new HostBarrier(plan.hosts(), plan.basePort(), number, plan.toString(), TIME_FOR_A_STEP);
-        observer = KestrelClient.builder(layout.voterAddresses())
-                .runtime(runtime)
-                .timeout(TIMEOUT)
-                .build();
         for (int node = 0; node < plan.voters() + plan.replicas(); node++) {
             if (plan.hostOfNode(node) == number) nodes.put(node, layout.node(node));
         }
@@ -78,6 +78,13 @@ public final class Host implements AutoCloseable {
         barrier.waitForAll();
         if (number == 0) found();
         voters().forEach(voter -> voter.await("ready", NodeStatus::ready));
+        // A machine with no voter gets here before the founding.
+        barrier.waitForAll();
+        observer = KestrelClient.builder(OwnCluster.at(layout.voterAddresses(), runtime, Credentials.none())
+                        .parts())
+                .runtime(runtime)
+                .timeout(TIMEOUT)
+                .build();
         for (int server = 0; server < plan.servers(); server++) {
             if (plan.hostOfServer(server) == number)
                 servers.add(new ServerProcess(plan, server, layout.voterAddresses(), layout.log("server" + server)));
@@ -125,7 +132,7 @@ public final class Host implements AutoCloseable {
     }
 
     long freshHead() {
-        return observer.read(NodeCopy.HEAD).head().value();
+        return Objects.requireNonNull(observer).read(NodeCopy.HEAD).head().value();
     }
 
     List<NodeCopy> voterCopies() {
@@ -250,7 +257,7 @@ public final class Host implements AutoCloseable {
         barrier.close();
         servers.forEach(ServerProcess::close);
         nodes.values().forEach(FleetNode::kill);
-        observer.close();
+        if (observer != null) observer.close();
         runtime.close();
         layout.releasePorts();
         if (Files.isDirectory(folder.resolve("logs"))) run.keepLogs(folder);

@@ -28,7 +28,7 @@ record Copying(Run run, TestBed bed, Size size) {
 
     /** The load must have stopped. */
     List<Cell> measure() {
-        String connect = String.join(",", bed.addresses());
+        String connect = String.join(",", bed.addressList());
         Path export = run.newFolder("export.jsonl");
         Path backup = run.newFolder("backup");
         List<Cell> cells = new ArrayList<>();

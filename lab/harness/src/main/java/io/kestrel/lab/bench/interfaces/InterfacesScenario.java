@@ -52,8 +52,8 @@ public final class InterfacesScenario implements Scenario {
         Supplier<NodeSpec> leader = () -> bed.cluster().leader().spec();
         Map<String, Supplier<Driver>> interfaces = new LinkedHashMap<>();
         interfaces.put("Java", () -> new LocalDriver(new JavaCaller(bed.newClient(Call.TIMEOUT))));
-        interfaces.put("Python", () -> ProcessDriver.python(log.apply("python"), bed.addresses()));
-        interfaces.put("TypeScript", () -> ProcessDriver.typeScript(log.apply("typescript"), bed.addresses()));
+        interfaces.put("Python", () -> ProcessDriver.python(log.apply("python"), bed.addressList()));
+        interfaces.put("TypeScript", () -> ProcessDriver.typeScript(log.apply("typescript"), bed.addressList()));
         interfaces.put("HTTP", () -> new LocalDriver(new HttpCaller(leader.get().http())));
         interfaces.put(
                 "UmaDB", () -> new LocalDriver(new UmaDbCaller(leader.get().grpc())));

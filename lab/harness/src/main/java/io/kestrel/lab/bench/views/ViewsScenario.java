@@ -143,7 +143,8 @@ public final class ViewsScenario implements Scenario {
     }
 
     private static Child startInstance(Run run, TestBed bed, String url) throws IOException {
-        return ViewProcess.start(url, bed.addresses(), run.newFolder("instance").resolve("output.log"));
+        return ViewProcess.start(
+                url, bed.addressList(), run.newFolder("instance").resolve("output.log"));
     }
 
     private static void awaitHead(ViewLagProbe probe, KestrelClient client) {

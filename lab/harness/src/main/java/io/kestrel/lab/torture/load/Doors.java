@@ -4,6 +4,7 @@ import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.lab.http.HttpBodies;
+import io.kestrel.lab.net.OwnCluster;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import java.io.IOException;
@@ -32,7 +33,9 @@ final class Doors implements AutoCloseable {
         this.keys = keys;
         runtime = ClientRuntime.start(threads);
         targets.forEach(this::add);
-        List<String> addresses = targets.stream().map(Target::grpc).toList();
+        List<String> addresses = OwnCluster.at(
+                        targets.stream().map(Target::grpc).toList(), runtime, keys.grpc())
+                .parts();
         for (int i = 0; i < CLIENTS; i++)
             clients.add(new ClientDoor(KestrelClient.builder(addresses)
                     .runtime(runtime)
