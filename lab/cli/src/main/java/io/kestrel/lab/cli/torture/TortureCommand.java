@@ -43,7 +43,7 @@ import picocli.CommandLine.Spec;
         Examples:
           kestrel torture --minutes 30 --nodes 5
           kestrel torture --faults kill,power_loss_everywhere --rate 50000
-          kestrel torture --connect a:50051,b:50051,c:50051
+          kestrel torture --connect ID@a:50051,b:50051,c:50051
           kestrel torture --recheck reports/torture/seed-42""")
 @SuppressWarnings("NullAway.Init")
 public final class TortureCommand implements Callable<Integer> {
