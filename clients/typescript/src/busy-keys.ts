@@ -5,9 +5,8 @@ import type { Message } from "./consumers.js";
 const LONGEST_WAIT_MILLIS = 100;
 /** A handler counts as hung after twice `ackWithinMillis`, but never sooner than this. */
 const LEAST_CLAIM_MILLIS = 15_000;
-const DEFAULT_ACK_WITHIN_MILLIS = 30_000;
 
-/** Of the consumer. A node of the previous release leaves them empty. */
+/** Of the consumer. */
 export interface Settings {
   orderBy: string;
   ackWithinMillis: number;
@@ -43,7 +42,7 @@ export class BusyKeys {
     }
     let onFreed: (freed: boolean) => void;
     const freed = new Promise<boolean>((resolve) => (onFreed = resolve));
-    const until = performance.now() + Math.max(LEAST_CLAIM_MILLIS, 2 * (ackWithinMillis || DEFAULT_ACK_WITHIN_MILLIS));
+    const until = performance.now() + Math.max(LEAST_CLAIM_MILLIS, 2 * ackWithinMillis);
     for (const key of keys) this.#busy.set(key, [...claimsOn(key), { freed, until }]);
     return () => {
       for (const key of keys) {

@@ -5,7 +5,6 @@ import type { Method } from "./connection.js";
 import { Deadline } from "./deadline.js";
 import * as decode from "./decode.js";
 import * as encode from "./encode.js";
-import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/consumers_pb.js";
 import type { Query, Receipt, StoredEvent } from "./model.js";
 import type { Given } from "./pin.js";
@@ -125,10 +124,10 @@ export class Consumers {
   async receive(consumer: string, options: { max?: number; waitMillis?: number } = {}): Promise<Message[]> {
     const { waitMillis = 0 } = encode.checkFields("options", options, ["max", "waitMillis"]);
     const due = performance.now() + this.timeout + waitMillis;
-    const { messages, ackWithinMillis } = await this.#receive(consumer, "", options);
+    const { messages } = await this.#receive(consumer, "", options);
     const receipts = messages.map(({ receipt }) => receipt.token);
     // Unconfirmed ones count as attempts only if the caller says that they failed.
-    if (receipts.length > 0 && ackWithinMillis > 0)
+    if (receipts.length > 0)
       await this.#confirm({ consumer, receipts }, due - performance.now()).catch(() => undefined);
     return messages;
   }
@@ -142,13 +141,8 @@ export class Consumers {
   }
 
   async #receive(consumer: string, worker: string, { max, waitMillis }: { max?: number; waitMillis?: number }) {
-    const ask = (more: { confirms?: boolean; worker?: string }) =>
-      this.#ask(method.receive, { consumer, max, waitMillis, ...more }, { waitMillis, reach: furthestIn });
-    const answer = await ask({ confirms: true, worker }).catch((error: unknown) => {
-      // A node of the previous release knows neither field, names no settings, and needs no confirmation.
-      if (error instanceof InvalidError && error.field.startsWith("#")) return ask({});
-      throw error;
-    });
+    const request = { consumer, max, waitMillis, confirms: true, worker };
+    const answer = await this.#ask(method.receive, request, { waitMillis, reach: furthestIn });
     const messages = answer.messages.map(({ receipt, attempt, events }): Message => ({
       receipt: { consumer, token: receipt },
       attempt,

@@ -115,7 +115,7 @@ export async function work(
         continue;
       }
       const { messages, ...settings } = await poll(room);
-      for (const message of settings.ackWithinMillis > 0 ? await confirm(messages) : messages) {
+      for (const message of messages.length > 0 ? await confirm(messages) : []) {
         const task = handle(message, settings).finally(() => {
           confirmations.forget(message);
           running.delete(task);

@@ -9,7 +9,7 @@ from google.protobuf import message as protobuf
 
 from . import _wire
 from ._cluster import Cluster
-from ._errors import Invalid, Refused
+from ._errors import Refused
 from ._model import Query, Receipt, StoredEvent, new_key
 from ._proto import consumers_pb2 as pb
 from ._steps import Budget, Setback, Steps
@@ -33,15 +33,11 @@ class Message:
 
 @dataclass(frozen=True)
 class Received:
-    """One answer to a worker. A node of the previous release leaves the settings empty."""
+    """One answer to a worker."""
 
     messages: list[Message]
     order_by: str
     ack_within: float
-
-    @property
-    def needs_confirming(self) -> bool:
-        return bool(self.messages) and self.ack_within > 0
 
 
 @dataclass(frozen=True)
@@ -101,9 +97,8 @@ class ConsumerCalls:
 
     def receive_and_confirm(self, name: str, most: int, wait: float) -> Steps[list[Message]]:
         budget = Budget(self._timeout + wait)
-        received = yield from self.receive(name, most, wait)
-        messages = received.messages
-        if received.needs_confirming:
+        messages = (yield from self.receive(name, most, wait)).messages
+        if messages:
             # Unconfirmed ones count as attempts only if the caller says that they failed.
             with contextlib.suppress(Refused):
                 yield from self.within(budget.left()).confirm(name, [message.receipt for message in messages])
@@ -126,14 +121,7 @@ class ConsumerCalls:
         request = pb.ReceiveRequest(
             consumer=name, max=most, wait_millis=round(wait * 1000), confirms=True, worker=self._worker
         )
-        try:
-            found = yield from self._ask("Receive", request, pb.Messages, wait)
-        except Invalid as invalid:
-            if not invalid.field.startswith("#"):
-                raise
-            # A node of the previous release knows neither field.
-            request.confirms, request.worker = False, ""
-            found = yield from self._ask("Receive", request, pb.Messages, wait)
+        found = yield from self._ask("Receive", request, pb.Messages, wait)
         messages = [
             Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found.messages
         ]

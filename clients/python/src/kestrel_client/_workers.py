@@ -32,7 +32,6 @@ _BUSY_KEY_WAIT_SECONDS = 0.1
 _BUSY_KEY_RETRY_SECONDS = 0.5
 # A handler counts as hung after twice `ack_within`, but never sooner than this.
 _LEAST_CLAIM_SECONDS = 15
-_DEFAULT_ACK_WITHIN_SECONDS = 30
 # So many handlers that hang give up their places.
 _MOST_PASSED_OVER = 256
 
@@ -52,7 +51,6 @@ class _Job:
     message: Message
     keys: set[int | str]
     claim_seconds: float
-    needs_confirming: bool
 
 
 class _BusyKeys:
@@ -115,15 +113,12 @@ class _Worker:
         if self._interrupted and received.messages:
             yield from self._give_back(received.messages, 0)
             return []
-        claim = max(_LEAST_CLAIM_SECONDS, 2 * (received.ack_within or _DEFAULT_ACK_WITHIN_SECONDS))
-        return [
-            _Job(message, _keys_of(message, received.order_by), claim, received.needs_confirming)
-            for message in received.messages
-        ]
+        claim = max(_LEAST_CLAIM_SECONDS, 2 * received.ack_within)
+        return [_Job(message, _keys_of(message, received.order_by), claim) for message in received.messages]
 
     def _confirm(self, jobs: list[_Job]) -> Steps[list[_Job]]:
         """Tells the leader all that this worker is at, and returns the new jobs that may begin. One call at a time."""
-        if not (jobs[0].needs_confirming if jobs else self._may_be_awaited):
+        if not (jobs or self._may_be_awaited):
             return jobs
         self._may_be_awaited = True
         new = {job.message.receipt for job in jobs}

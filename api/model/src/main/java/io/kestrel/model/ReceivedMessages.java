@@ -6,8 +6,6 @@ import java.util.List;
 /**
  * One answer to a worker, with the settings of the consumer that bear on how it runs them.
  *
- * @param orderBy empty if the consumer has no order, or a node of the previous release has not said
- * @param maxAttempts zero if such a node has not said
- * @param ackWithin likewise
+ * @param orderBy empty if the consumer has no order
  */
 public record ReceivedMessages(List<ConsumerMessage> messages, String orderBy, int maxAttempts, Duration ackWithin) {}

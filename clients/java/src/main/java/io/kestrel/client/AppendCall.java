@@ -54,13 +54,6 @@ final class AppendCall extends Call<List<AppendResult>> {
     /** Until it ends, if it keeps an order. */
     TagOrder.@Nullable Place place;
 
-    /** The call of the {@link Convoy} in which it travels now. */
-    @Nullable
-    AppendCall carrier;
-
-    /** If so, its members are counted, and it is not. */
-    boolean isAConvoy;
-
     private final Group request;
     private final boolean abandons;
     private final @Nullable AppendResult[] settled;
@@ -94,7 +87,7 @@ final class AppendCall extends Call<List<AppendResult>> {
         leavePlace();
     }
 
-    void leavePlace() {
+    private void leavePlace() {
         if (place == null) return;
         // A node may answer from its own index that a key is closed.
         place.leave(settled[0] instanceof Committed
@@ -119,12 +112,6 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Override
     protected void answerInDoubt(Unknown why) {
         receiver.onAnswer(request.answerAll(why));
-    }
-
-    /** Null for a group. */
-    @Nullable
-    Append loneAppend() {
-        return isLone(request) ? request.members().get(0) : null;
     }
 
     private static boolean isLone(Group request) {
@@ -215,7 +202,7 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     /** With no fault, since it is sent again as soon as a predecessor proves Invalid. */
     private boolean hasOrderedCopiesOut() {
-        return mayHaveApplied > 1 && !staysInDoubt && carrier == null && place != null && place.order != null;
+        return mayHaveApplied > 1 && !staysInDoubt && place != null && place.order != null;
     }
 
     private void awaitTheOtherCopies(Invalid answer) {
@@ -275,10 +262,7 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     void answerAnyway() {
-        List<AppendResult> known = answers();
-        // No copy may be sent once its caller has an answer.
-        if (carrier != null) carrier.giveUp(null);
-        receiver.onAnswer(known);
+        receiver.onAnswer(answers());
     }
 
     private List<AppendResult> answers() {
@@ -289,7 +273,6 @@ final class AppendCall extends Call<List<AppendResult>> {
         AppendResult result = settled[member];
         if (result != null) return result;
         if (objection != null && mayHaveApplied == 0) return objection;
-        Refused why = carrier == null ? setback : carrier.setback;
-        return mayHaveApplied > 0 || (carrier != null && carrier.mayHaveApplied > 0) ? new Unknown(why.reason()) : why;
+        return mayHaveApplied > 0 ? new Unknown(setback.reason()) : setback;
     }
 }

@@ -23,8 +23,6 @@ final class BusyKeys {
 
     /** A handler counts as hung after twice {@code ackWithin}, but never sooner than this. */
     private static final long LEAST_CLAIM_NANOS = TimeUnit.SECONDS.toNanos(15);
-    /** Twice the default, for a node that does not name its {@code ackWithin}. */
-    private static final long DEFAULT_CLAIM_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     record Claim(Set<Object> keys, long untilNanos) {}
 
@@ -56,8 +54,7 @@ final class BusyKeys {
                 return null;
             }
         }
-        long claimNanos =
-                ackWithin.isZero() ? DEFAULT_CLAIM_NANOS : Math.max(LEAST_CLAIM_NANOS, 2 * ackWithin.toNanos());
+        long claimNanos = Math.max(LEAST_CLAIM_NANOS, 2 * ackWithin.toNanos());
         var claim = new Claim(keys, System.nanoTime() + claimNanos);
         for (Object key : keys)
             claims.computeIfAbsent(key, free -> new ArrayList<>(1)).add(claim);

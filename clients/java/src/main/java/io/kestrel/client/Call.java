@@ -129,8 +129,7 @@ abstract class Call<T> extends Task {
     @Override
     public final void start() {
         startedNanos = System.nanoTime();
-        if (!(this instanceof AppendCall append && append.isAConvoy))
-            route.counters.count(kind == Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
+        route.counters.count(kind == Kind.APPEND ? Counters.Of.APPENDS : Counters.Of.READS);
         route.start(this);
     }
 

@@ -161,7 +161,6 @@ final class ClusterRoute extends Route {
     @Override
     void succeeded(Call<?> call, long reach) {
         see(reach, call.answerTerm);
-        if (call instanceof AppendCall append && append.isAConvoy) return;
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
         else if (!call.internal)
             limits.of(call).onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
@@ -171,7 +170,6 @@ final class ClusterRoute extends Route {
 
     @Override
     void heard(Node node, Wire.Replies replies, boolean fromAnotherHistory) {
-        if (replies.getKeepsOrder() && !fromAnotherHistory) tagOrder.setLeaderKeepsIt(true);
         if (fromAnotherHistory) {
             avoid(node);
         } else if (members.learn(node, replies)) {
@@ -305,7 +303,6 @@ final class ClusterRoute extends Route {
     void learn(NodeStatus status) {
         if (isClosed() || !pin.follow(status)) return;
         // Nothing more may be heard of the history that was left: it could lie beyond the fork point.
-        tagOrder.setLeaderKeepsIt(false);
         headSearch.startOver();
         members.startOver();
         List.copyOf(feeds).forEach(Feed::startOver);

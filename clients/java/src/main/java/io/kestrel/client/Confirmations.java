@@ -36,7 +36,7 @@ final class Confirmations {
 
     /** Returns the messages on which the worker may begin. If it throws, it must {@link #forget} them all. */
     List<ConsumerMessage> confirm(ReceivedMessages received) {
-        if (!ConsumerClient.needsConfirming(received)) return received.messages();
+        if (received.messages().isEmpty()) return List.of();
         mayBeAwaited = true;
         received.messages().forEach(message -> held.add(message.receipt()));
         Set<Receipt> stale = Set.copyOf(send());

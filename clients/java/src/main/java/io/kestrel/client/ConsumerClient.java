@@ -115,7 +115,7 @@ public final class ConsumerClient {
     public List<ConsumerMessage> receive(String consumer, int max, Duration wait) {
         long deadlineNanos = Route.deadline(timeout.plus(wait));
         ReceivedMessages received = poll(consumer, "", max, wait);
-        if (needsConfirming(received)) {
+        if (!received.messages().isEmpty()) {
             try {
                 new ConsumerClient(route, shareOf(Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()))))
                         .confirm(
@@ -130,11 +130,6 @@ public final class ConsumerClient {
             }
         }
         return received.messages();
-    }
-
-    /** Not if the node or its leader is of the previous release, which counts an attempt at once. */
-    static boolean needsConfirming(ReceivedMessages received) {
-        return !received.messages().isEmpty() && received.maxAttempts() > 0;
     }
 
     record Confirmed(List<Receipt> stale, String echo) {}
@@ -157,24 +152,15 @@ public final class ConsumerClient {
 
     ReceivedMessages poll(String consumer, String worker, int max, Duration wait) {
         ConsumerLimits.validateReceive(max, wait);
-        var plain = ConsumersWire.ReceiveRequest.newBuilder()
+        var request = ConsumersWire.ReceiveRequest.newBuilder()
                 .setConsumer(consumer)
                 .setMax(max)
                 .setWaitMillis((int) wait.toMillis())
+                .setConfirms(true)
+                .setWorker(worker)
                 .build();
         long deadlineNanos = Route.deadline(timeout.plus(wait));
-        try {
-            return poll(plain.toBuilder().setConfirms(true).setWorker(worker).build(), wait, deadlineNanos);
-        } catch (InvalidRequestException invalid) {
-            if (!invalid.answer().field().startsWith("#")) throw invalid;
-            // A node of the previous release knows neither field.
-            return poll(plain, wait, deadlineNanos);
-        }
-    }
-
-    /** An attempt gets all the time that is left, since its messages would be lost with it. */
-    private ReceivedMessages poll(ConsumersWire.ReceiveRequest request, Duration wait, long deadlineNanos) {
-        String consumer = request.getConsumer();
+        // An attempt gets all the time that is left, since its messages would be lost with it.
         Encoded answer = ask(
                 deadlineNanos,
                 wait,
@@ -307,13 +293,7 @@ public final class ConsumerClient {
         var key = request.getDescriptorForType().findFieldByName("key");
         @SuppressWarnings("unchecked")
         Q keyed = (Q) request.toBuilder().setField(key, Keys.next()).build();
-        try {
-            return ask(method, keyed);
-        } catch (InvalidRequestException invalid) {
-            if (!invalid.answer().field().equals("#" + key.getNumber())) throw invalid;
-            // During an upgrade, a command may reach a node of the previous release, which knows no keys.
-            return ask(method, request);
-        }
+        return ask(method, keyed);
     }
 
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {

@@ -5,7 +5,6 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Has a client's appends that share a tag judged in the order of their calls. Each names the unanswered one before it on each of its
  * tags, and the leader keeps to that. So any number can be under way at once. Only the loop uses it.
  *
- * <p>An append is sent only while its predecessors are under way, and not while one of them waits to be sent again. Until the
- * cluster says that its leader keeps the order, it waits for their answers, or goes with them in a {@link Convoy}.
+ * <p>An append is sent only while its predecessors are under way, and not while one of them waits to be sent again.
  */
 final class TagOrder {
     private static final long LEAST_LEFT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -44,9 +42,6 @@ final class TagOrder {
         private boolean underWay;
 
         private boolean held;
-
-        /** A convoy that it led was Invalid, so it travels in no other. */
-        boolean alone;
 
         private Place(AppendCall call) {
             this.call = call;
@@ -76,10 +71,6 @@ final class TagOrder {
                 else lastOfTag.remove(link.tag);
             }
             wakeSuccessors(!judged);
-        }
-
-        private boolean followsOnly(Set<Place> ahead) {
-            return links.stream().allMatch(link -> link.before == null || ahead.contains(link.before.place));
         }
 
         private void wakeSuccessors(boolean alsoUnderWay) {
@@ -112,15 +103,8 @@ final class TagOrder {
     private final Queue<Place> woken = new ArrayDeque<>();
     private long nextNumber = new SecureRandom().nextLong();
 
-    /** It does once the cluster writes entry format 5. */
-    private boolean leaderKeepsIt;
-
     TagOrder(Route route) {
         this.route = route;
-    }
-
-    void setLeaderKeepsIt(boolean keeps) {
-        leaderKeepsIt = keeps;
     }
 
     void enter(AppendCall call) {
@@ -138,7 +122,7 @@ final class TagOrder {
         call.place = place;
     }
 
-    /** If so, it has left in a convoy, or is dispatched again when its turn may have come. If not, it must be sent now. */
+    /** If so, it is dispatched again when its turn may have come. If not, it must be sent now. */
     boolean holds(AppendCall call) {
         Place place = call.place;
         if (place == null) return false;
@@ -147,35 +131,13 @@ final class TagOrder {
         for (Link link : place.links) {
             if (link.before == null) continue;
             predecessors.add(link.before.place.number);
-            place.held =
-                    !leaderKeepsIt || !link.before.place.underWay || predecessors.size() > CallOrder.MOST_PREDECESSORS;
+            place.held = !link.before.place.underWay || predecessors.size() > CallOrder.MOST_PREDECESSORS;
             if (place.held) return true;
         }
-        place.order = leaderKeepsIt ? CallOrder.of(place.number, List.copyOf(predecessors)) : null;
-        if (!leaderKeepsIt) return leadsAConvoy(place);
+        place.order = CallOrder.of(place.number, List.copyOf(predecessors));
         place.underWay = true;
         place.wakeSuccessors(false);
         return false;
-    }
-
-    /** Takes along those that wait for it, and for each other, and for nobody else. */
-    private boolean leadsAConvoy(Place first) {
-        Convoy convoy = new Convoy(route);
-        if (first.alone || !convoy.add(first.call)) return false;
-        Set<Place> taken = new HashSet<>(List.of(first));
-        Queue<Place> toFollow = new ArrayDeque<>(taken);
-        while (!toFollow.isEmpty()) {
-            for (Link link : toFollow.remove().links) {
-                Place next = link.after == null ? null : link.after.place;
-                if (next == null || !next.held || next.alone || !next.followsOnly(taken) || !convoy.add(next.call))
-                    continue;
-                next.held = false;
-                taken.add(next);
-                toFollow.add(next);
-            }
-        }
-        if (taken.size() > 1) convoy.start();
-        return taken.size() > 1;
     }
 
     private void wake(Place place) {

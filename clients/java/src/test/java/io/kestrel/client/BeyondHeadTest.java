@@ -118,7 +118,6 @@ class BeyondHeadTest {
         Group sale = Group.of(Append.of(Event.of("Sold", "show:7")));
         var call = new AppendCall(client.route, sale, false, Route.deadline(FakeCluster.PATIENCE), answer);
         var order = new TagOrder(client.route);
-        order.setLeaderKeepsIt(true);
         order.enter(call.with(AppendCall.Options.of(TagOrder.Mode.IN_ORDER)));
         assertThat(order.holds(call)).isFalse();
         for (; call.attempts < copies; call.attempts++) call.countAsSent();

@@ -1,17 +1,21 @@
 package io.kestrel.client;
 
+import com.google.protobuf.ByteString;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Group;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes that speak the real protocol over loopback from one shared {@link PlainLog}, and misbehave on request. */
@@ -50,6 +55,8 @@ final class FakeCluster implements AutoCloseable {
     volatile long appliedTerm;
     /** Stands between a request to append and the log. A null answer is never sent. */
     volatile Function<Group, @Nullable List<AppendResult>> onAppend = log::append;
+
+    private final Set<Long> judged = ConcurrentHashMap.newKeySet();
 
     FakeCluster(int size) {
         for (int i = 0; i < size; i++) nodes.add(new FakeNode(this, i));
@@ -110,6 +117,20 @@ final class FakeCluster implements AutoCloseable {
                 followers != Ancestor.Followers.NOBODY,
                 terms));
         history = UUID.randomUUID();
+    }
+
+    /** As a leader does, but it refuses at once what a leader would first hold back. */
+    @Nullable
+    List<AppendResult> judge(Group group, ByteString orderBytes) {
+        if (orderBytes.isEmpty()) return onAppend.apply(group);
+        var order = new CallOrder(orderBytes);
+        if (!IntStream.range(0, order.predecessorCount()).allMatch(i -> judged.contains(order.predecessor(i))))
+            return group.answerAll(new AppendResult.Refused("out of order", Duration.ZERO));
+        List<AppendResult> answers = onAppend.apply(group);
+        AppendResult first = answers == null ? null : answers.get(0);
+        if (!(first instanceof AppendResult.Refused || first instanceof AppendResult.Invalid))
+            judged.add(order.number());
+        return answers;
     }
 
     synchronized void elect(int node) {

@@ -195,7 +195,7 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
             Group group = request.hasAppend()
                     ? Group.of(FromWire.append(request.getAppend()))
                     : FromWire.group(request.getGroup());
-            List<AppendResult> answers = cluster.onAppend.apply(group);
+            List<AppendResult> answers = cluster.judge(group, request.getOrder());
             if (answers != null && request.hasAppend()) reply.setAppend(ToWire.appendResult(answers.get(0)));
             if (answers != null && request.hasGroup()) reply.setGroup(ToWire.groupResult(answers));
         } else if (request.hasAbandon()) {

@@ -1,18 +1,14 @@
 package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
-import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.Wire;
@@ -23,10 +19,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,121 +128,17 @@ class TagOrderTest {
     }
 
     @Test
-    void whereTheLeaderKeepsNoOrderABurstTravelsInGroups() {
-        AsyncClient async = cluster.connectAndSettle().async();
-        var answers = CompletableFuture.supplyAsync(
-                () -> Stream.generate(() -> async.append(Append.of(Event.of("Sold", "show:7"))))
-                        .limit(1_000)
-                        .toList(),
-                async.executor());
-
-        assertThat(answers.join()).map(answer -> positionOf(answer.join())).isSorted();
-        assertThat(cluster.received(request -> request.hasAppend() || request.hasGroup()))
-                .hasSizeLessThan(200);
-    }
-
-    @Test
-    void andItsSureLosersDoNotTakeAGroupEach() {
-        Query sold = Query.tagged("seat:A1");
-        cluster.log.append(Group.of(Append.of(Event.of("Sold", "seat:A1"))));
-
-        List<AppendResult> answers = burstWhereThreeInFour(sale -> sale.onlyIf(Clause.noneEver(sold)));
-
-        assertThat(answers).filteredOn(AppendResult.Conflict.class::isInstance).hasSize(750);
-        assertThat(answers)
-                .filteredOn(AppendResult.Committed.class::isInstance)
-                .map(TagOrderTest::positionOf)
-                .hasSize(250)
-                .isSorted();
-        assertThat(cluster.received(Wire.Request::hasGroup).size()).isLessThan(200);
-    }
-
-    @Test
-    void norDoRivalsWithinTheBurst() {
-        AsyncClient async = cluster.connectAndSettle().async();
-        var answers = CompletableFuture.supplyAsync(
-                        () -> IntStream.range(0, 1_000)
-                                .mapToObj(i -> async.append(Append.of(Event.of("Sold", "show:7", "seat:" + i / 2))
-                                        .onlyIf(Clause.noneEver(Query.tagged(i == 500 ? "show:7" : "seat:" + i / 2)))))
-                                .toList(),
-                        async.executor())
-                .join()
-                .stream()
-                .map(CompletableFuture::join)
-                .toList();
-
-        for (int i = 0; i < answers.size(); i++) {
-            boolean wins = i == 501 || (i % 2 == 0 && i != 500);
-            assertThat(answers.get(i)).isInstanceOf(wins ? AppendResult.Committed.class : AppendResult.Conflict.class);
+    void aClientsFirstAppendsTravelTogetherAndNameTheirPredecessors() {
+        AsyncClient async = cluster.connect(0).async();
+        cluster.onAppend = group -> null;
+        for (int i = 0; i < 2; i++) {
+            var unused = async.append(Append.of(Event.of("Sold", "show:7")));
         }
-        assertThat(answers)
-                .filteredOn(AppendResult.Committed.class::isInstance)
-                .map(TagOrderTest::positionOf)
-                .isSorted();
-        assertThat(cluster.received(Wire.Request::hasGroup).size()).isLessThan(200);
-    }
 
-    /** After a vouch the client keeps the order itself for a moment. The new leader never hears the winner's number. */
-    @Test
-    void aRivalThatLosesInAConvoyNoLongerNamesTheWinner() {
-        KestrelClient client = cluster.connect(0);
-        client.count(Query.ALL);
-        var arrived = new AtomicInteger();
-        cluster.onAppend = group -> arrived.incrementAndGet() <= 2 ? null : cluster.log.append(group);
-        Append sale = Append.of(Event.of("Sold", "seat:A1")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")));
-        var answers = CompletableFuture.supplyAsync(
-                        () -> {
-                            sayThatTheLeaderKeepsOrder(client);
-                            return List.of(
-                                    client.async().append(sale.withKey("winner")),
-                                    client.async().append(sale.withKey("rival")));
-                        },
-                        client.async().executor())
-                .join();
-        FakeCluster.await(() -> arrived.get() == 2);
-
-        cluster.fork(0, Ancestor.Followers.EVERYONE);
-        client.count(Query.ALL);
-
-        assertThat(answers.get(0).join()).isInstanceOf(AppendResult.Committed.class);
-        assertThat(answers.get(1).join()).isInstanceOf(AppendResult.Conflict.class);
+        FakeCluster.await(() -> cluster.received(Wire.Request::hasAppend).size() >= 2);
         List<Wire.Request> sent = cluster.received(Wire.Request::hasAppend);
-        assertThat(new CallOrder(sent.get(1).getOrder()).predecessorCount()).isOne();
-        assertThat(sent.get(sent.size() - 1).getOrder()).isEmpty();
-    }
-
-    @Test
-    void norDoThoseThatAreDeclined() {
-        List<AppendResult> answers =
-                burstWhereThreeInFour(sale -> sale.within(Limit.atMost(0, Query.tagged("show:7"))));
-
-        assertThat(answers).filteredOn(AppendResult.Declined.class::isInstance).hasSize(750);
-        assumeTrue(
-                cluster.received(Wire.Request::hasGroup).size() < 200,
-                "expected failure: before entry format 5, each Declined append costs its tag a round trip");
-    }
-
-    private List<AppendResult> burstWhereThreeInFour(UnaryOperator<Append> change) {
-        AsyncClient async = cluster.connectAndSettle().async();
-        return CompletableFuture.supplyAsync(
-                        () -> IntStream.range(0, 1_000)
-                                .mapToObj(i -> {
-                                    Append sale = Append.of(Event.of("Sold", "show:7"));
-                                    return async.append(i % 4 == 0 ? sale : change.apply(sale));
-                                })
-                                .toList(),
-                        async.executor())
-                .join()
-                .stream()
-                .map(CompletableFuture::join)
-                .toList();
-    }
-
-    private static void sayThatTheLeaderKeepsOrder(KestrelClient client) {
-        client.route.heard(
-                client.route.nodes().iterator().next(),
-                Wire.Replies.newBuilder().setKeepsOrder(true).build(),
-                false);
+        assertThat(new CallOrder(sent.get(1).getOrder()).predecessor(0))
+                .isEqualTo(new CallOrder(sent.get(0).getOrder()).number());
     }
 
     private static long positionOf(AppendResult answer) {
@@ -272,7 +160,6 @@ class TagOrderTest {
         Append sale = Append.of(Event.of("Sold", "show:7"));
         return CompletableFuture.supplyAsync(
                         () -> {
-                            sayThatTheLeaderKeepsOrder(client);
                             var unused = async.withTimeout(Duration.ofHours(1)).append(sale.withKey("first"));
                             return async.append(sale.withKey("second"));
                         },
