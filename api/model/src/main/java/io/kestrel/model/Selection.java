@@ -71,8 +71,7 @@ public record Selection(Query query, Position after, Position before, Mode mode,
 
     /** Begins with the event at {@code position} itself, so choose the direction first. */
     public Selection startingAt(Position position) {
-        if (mode != Mode.BACKWARDS) return after(Position.of(Math.max(0, position.value() - 1)));
-        return before(position.equals(Position.END) ? position : Position.of(position.value() + 1));
+        return mode == Mode.BACKWARDS ? before(position.next()) : after(position.previous());
     }
 
     public Selection backwards() {

@@ -1,5 +1,6 @@
 package io.kestrel.client.records;
 
+import io.kestrel.model.Position;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -53,6 +54,7 @@ final class TagMapping {
 
     private Function<Object, Stream<String>> textsOf(Type type) {
         if (PLAIN.contains(type)) return value -> Stream.of(value.toString());
+        if (type.equals(Position.class)) return value -> Stream.of(Long.toString(((Position) value).cursor()));
         if (type instanceof Class<?> plain && plain.isEnum()) return value -> Stream.of(((Enum<?>) value).name());
         if (type instanceof Class<?> wrapper && wrapper.isRecord() && wrapper.getRecordComponents().length == 1) {
             RecordComponent only = wrapper.getRecordComponents()[0];

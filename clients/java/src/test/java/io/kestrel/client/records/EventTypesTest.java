@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
@@ -18,6 +19,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class EventTypesTest {
@@ -57,6 +59,21 @@ class EventTypesTest {
         assertThat(event.data().asText())
                 .isEqualTo("{\"seats\":[\"A1\",\"A2\"],\"fan\":{\"id\":\"ada\"},\"promo\":\"VIP\",\"price\":80}");
         assertThat(types.decode(event)).isEqualTo(sold);
+    }
+
+    record Paid(@EventTag Position hold) {}
+
+    @Test
+    void aPositionKeepsItsCursor() {
+        EventTypes<Paid> payments = EventTypes.of(Paid.class);
+        Event plain = payments.encode(new Paid(Position.of(7)));
+        Event beyondAFork = payments.encode(new Paid(new Position(7, new Position.Origin(UUID.randomUUID(), 1_000))));
+
+        assertThat(plain.data().asText()).isEqualTo("{\"hold\":{\"value\":7}}");
+        assertThat(plain.tags()).containsExactly("hold:7");
+        assertThat(payments.decode(plain).hold().cursor()).isEqualTo(7);
+        assertThat(beyondAFork.tags()).containsExactly("hold:1007");
+        assertThat(payments.decode(beyondAFork).hold().cursor()).isEqualTo(1_007);
     }
 
     @Test
