@@ -24,7 +24,7 @@ public record FollowUp(
     public static final int MOST_TAGS = 10_000;
 
     /** No client's key begins so. */
-    static final String KEY_PREFIX = "\0follow-up:";
+    public static final String KEY_PREFIX = "\0follow-up:";
 
     public FollowUp {
         if (delay.isNegative() || delay.isZero() || delay.compareTo(Duration.ofMillis(LONGEST_DELAY_MILLIS)) > 0)

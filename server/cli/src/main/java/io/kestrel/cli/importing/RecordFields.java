@@ -117,7 +117,7 @@ final class RecordFields {
             if (outcome.name().toLowerCase(Locale.ROOT).equals(given))
                 return SourceRecord.endOfFollowUp(position, outcome, reason);
         }
-        throw malformed("outcome", "must be committed, dropped or declined");
+        throw malformed("outcome", "must be committed, dropped, declined, retried or dismissed");
     }
 
     private ControlRecord row() {

@@ -22,7 +22,11 @@ public sealed interface ControlRecord {
         public enum Outcome {
             COMMITTED,
             DROPPED,
-            DECLINED
+            DECLINED,
+            /** From format 6, like the next: it had been declined, and an operator's retry has committed it. */
+            RETRIED,
+            /** It had been declined, and will never commit. */
+            DISMISSED
         }
     }
 

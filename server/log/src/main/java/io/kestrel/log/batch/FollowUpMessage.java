@@ -4,6 +4,7 @@ import io.kestrel.log.field.FieldWriter;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Query;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follow-up as the protobuf message {@code kestrel.v1.FollowUp}, which is how the log keeps it. Its fields are in the order
@@ -31,12 +32,7 @@ public final class FollowUpMessage {
         out.raw(EventMessage.encode(followUp.events()));
         if (followUp.unless() instanceof Query unless) {
             int query = out.beginMessage(UNLESS);
-            for (Query.Item item : unless.items()) {
-                int start = out.beginMessage(ITEM);
-                for (String type : item.types()) out.text(EventMessage.TYPE, type);
-                for (String tag : item.tags()) out.text(EventMessage.TAG, tag);
-                out.endMessage(start);
-            }
+            writeItems(out, unless);
             out.endMessage(query);
         }
         out.varint(AFTER_MILLIS);
@@ -57,20 +53,53 @@ public final class FollowUpMessage {
      * @param position the last of the append that carries it
      */
     public static ByteBuffer asAppend(byte[] bytes, int at, int length, long position, String key) {
-        var in = new FieldReader(bytes, at, at + length);
-        while (in.skipIf(EventMessage.EVENT)) in.take(in.varint());
+        return asAppend(bytes, at, length, position, key, null);
+    }
 
-        var out = new FieldWriter(length + key.length() + MOST_FRAMING_BYTES);
-        out.raw(bytes, at, in.take(0) - at);
+    /** @param alsoUnless for a further clause, after that of its own {@code unless} */
+    public static ByteBuffer asAppend(
+            byte[] bytes, int at, int length, long position, String key, @Nullable Query alsoUnless) {
+        var further = new FieldWriter(0);
+        if (alsoUnless != null) writeItems(further, alsoUnless);
+        int eventsLength = eventsLength(bytes, at, length);
+
+        var out = new FieldWriter(length + further.size() + key.length() + 2 * MOST_FRAMING_BYTES);
+        out.raw(bytes, at, eventsLength);
+        var in = new FieldReader(bytes, at + eventsLength, at + length);
         if (in.skipIf(UNLESS)) {
             int queryBytes = in.varint();
             writeCondition(out, bytes, in.take(queryBytes), queryBytes, position);
         }
+        if (alsoUnless != null) writeCondition(out, further.array(), 0, further.size(), position);
         out.text(KEY, key);
         out.varint(NEVER_SENT);
         out.varint(1);
         // Not trimmed: a leader has room for two copies, and the batch is one.
         return ByteBuffer.wrap(out.array(), 0, out.size());
+    }
+
+    /** An {@code Append} of its events alone. It is for looking at them, and its key means nothing. */
+    public static byte[] eventsAsAppend(byte[] bytes, int at, int length) {
+        int eventsLength = eventsLength(bytes, at, length);
+        var out = new FieldWriter(eventsLength + 3);
+        out.raw(bytes, at, eventsLength);
+        out.text(KEY, "-");
+        return out.toArray();
+    }
+
+    private static int eventsLength(byte[] bytes, int at, int length) {
+        var in = new FieldReader(bytes, at, at + length);
+        while (in.skipIf(EventMessage.EVENT)) in.take(in.varint());
+        return in.take(0) - at;
+    }
+
+    private static void writeItems(FieldWriter out, Query query) {
+        for (Query.Item item : query.items()) {
+            int start = out.beginMessage(ITEM);
+            for (String type : item.types()) out.text(EventMessage.TYPE, type);
+            for (String tag : item.tags()) out.text(EventMessage.TAG, tag);
+            out.endMessage(start);
+        }
     }
 
     private static void writeCondition(FieldWriter out, byte[] bytes, int queryAt, int queryBytes, long after) {

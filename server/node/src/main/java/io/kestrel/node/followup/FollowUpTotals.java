@@ -56,6 +56,7 @@ public record FollowUpTotals(FollowUpTurn cursor, long scheduled, long committed
             case COMMITTED -> new FollowUpTotals(cursor, scheduled, committed + 1, dropped, declined);
             case DROPPED -> new FollowUpTotals(cursor, scheduled, committed, dropped + 1, declined);
             case DECLINED -> new FollowUpTotals(cursor, scheduled, committed, dropped, declined + 1);
+            case RETRIED, DISMISSED -> this;
         };
     }
 

@@ -6,6 +6,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.ControlRecord.FollowUpEnded.Outcome;
 import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.node.followup.DueRange;
@@ -22,11 +23,13 @@ final class ImportedFollowUps {
     private static final int ROWS_AT_ONCE = 4096;
 
     private final Map<Long, DueRange> pending = new HashMap<>();
+    private final ImportedDeclines declines;
     private FollowUpTotals totals;
 
     /** @param unindexed the log's last batch, if the index lacks it */
     ImportedFollowUps(IndexView index, @Nullable Batch unindexed) {
         totals = FollowUpTotals.in(index);
+        declines = new ImportedDeclines(index);
         for (FollowUpTurn passed = FollowUpTurn.BEFORE_ALL; ; ) {
             List<DueRange> rows = DueRange.between(passed, Long.MAX_VALUE, index, ROWS_AT_ONCE);
             if (rows.isEmpty()) break;
@@ -65,13 +68,20 @@ final class ImportedFollowUps {
     }
 
     void end(ControlRecord.FollowUpEnded end, Consumer<ControlRecord> log) {
+        if (end.outcome() == Outcome.RETRIED || end.outcome() == Outcome.DISMISSED) {
+            declines.settle(end, totals.declined(), log);
+            return;
+        }
         if (!(pending.remove(end.turn().position()) instanceof DueRange row))
             throw malformed(
                     "followUpEnded", "names position " + end.turn().position() + ", which has no pending follow-up");
         totals = totals.withEnded(end.outcome());
-        log.accept(new ControlRecord.FollowUpEnded(row.turn(), end.outcome(), end.reason()));
-        if (end.outcome() == ControlRecord.FollowUpEnded.Outcome.DECLINED)
+        var ended = new ControlRecord.FollowUpEnded(row.turn(), end.outcome(), end.reason());
+        log.accept(ended);
+        if (end.outcome() == Outcome.DECLINED) {
             log.accept(FollowUpTotals.lastDecline(row.last(), end.reason()));
+            declines.list(ended, log);
+        }
         log.accept(row.removal());
         log.accept(totals.setting());
     }
