@@ -100,3 +100,21 @@ the best log vouch for all once every voter is back. The expected failure then p
 
 None of these proves it impossible. The next try needs a cause of its own for such a fork, a header that is accepted up
 to `sharedThrough`, and a bound on ancestors. It has to go through the model and the simulation, which this one did not.
+
+## Later: the evidence always counts
+
+Both tries above that ended in silence were taken up after all. A false alarm costs an operator a look at one file, and a
+missed one costs a sale.
+
+- **Any leader with unproven electors raises the alarm** for a suffix that it lacked, with or without this node's vote.
+  The alarm says "possibly committed", which is true. It is false after a plain power cut under load, if the others
+  could elect a leader before this node was back. `CutSuffixesTest.butAnElectionOfUnprovenDisksWithoutItDoes` is the
+  test of silence, reversed, and failed before the change.
+  `RightDiskTest.alsoIfTheToleranceIsSoLowThatTheOthersNeededNoVoteOfIts` is no longer expected to fail.
+- **A vouch on a copy of a folder proves the original old, at any address.** The address had told a move from a drill,
+  but a node can move to a new one. A drill now needs its own `--seal-dir`. `SealerTest.soIsTheOriginalAfterAVouchOnACopy`
+  and the two drill tests after it, which were reversed, failed before the change. The seal still has the address, for
+  e82adefd.
+
+The history's id after a rollback that nothing witnessed is no longer a bug with a test, but
+[an assumption](../no-witness-of-a-rollback.md).

@@ -120,7 +120,7 @@ final class NodeRuntime implements AutoCloseable {
         log.backgroundFailure().thenAccept(config.onFatal());
         if (installed != null) installed.checkpoint(config, log);
         if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
-        CutSuffixes cuts = own(new CutSuffixes(config.folder(), config.id(), log, config.onFatal()));
+        CutSuffixes cuts = own(new CutSuffixes(config.folder(), log, config.onFatal()));
         if (cause instanceof Restart.SetAside suffix) setAside(config, log, cuts, suffix);
         if (cause instanceof Restart.SkipTo skip) LogKeeper.skip(config, log, skip.start());
         boolean trusted =

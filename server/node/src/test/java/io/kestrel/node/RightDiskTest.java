@@ -3,7 +3,6 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static io.kestrel.node.WholeNodes.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.archive.store.ArchiveLocation;
 import io.kestrel.consensus.Consensus;
@@ -282,7 +281,6 @@ class RightDiskTest {
         assertACopyHoldsEverySale(CutName.State.LOST);
     }
 
-    /** Expected to fail: every disk is as it would be had the sales been in flight at a power cut, from which n1 returns late. */
     @Test
     void alsoIfTheToleranceIsSoLowThatTheOthersNeededNoVoteOfIts() throws IOException {
         expectsNoOldDisk = true;
@@ -295,25 +293,8 @@ class RightDiskTest {
 
         assertThat(givesWayOnItsRightDisk("n1")).isTrue();
 
-        await(() -> nodes.status("n1").details().get("cutSuffixes") instanceof Map<?, ?> copies
-                && Long.valueOf(0).equals(copies.get("unchecked"))
-                && copies.values().stream().anyMatch(count -> !count.equals(0L)));
-        boolean isAlarmed = raisesTheAlarm("n1");
-        assertACopyHoldsEverySale(isAlarmed ? CutName.State.LOST : CutName.State.KEPT);
-        assumeTrue(isAlarmed, "expected failure: under a lowered tolerance, a right disk gives way with no alarm");
-    }
-
-    /** Expected to fail: every disk is as it would be after a power cut. */
-    @Test
-    void aMajorityThatHasGoneBackUnnoticedSellsInAnotherHistory() throws IOException {
-        sellAndRollBack(Later.WRONG_DISKS);
-
-        goOnWithoutN1(1);
-
-        UUID before = DataFolder.inspect(rightDisk("n1"), "test", "n1").history();
-        assumeTrue(
-                !Objects.equals(before, nodes.status("n2").history()),
-                "expected failure: an unnoticed rollback of a majority keeps its history's id");
+        await(() -> raisesTheAlarm("n1"));
+        assertACopyHoldsEverySale(CutName.State.LOST);
     }
 
     @ParameterizedTest

@@ -6,16 +6,13 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * Tells a node that has moved to a copy of its folder from a drill on one, which has addresses of its own.
+ * Tells a node that was vouched for on a copy of its folder from one that was restored beside it.
  *
+ * @param address the node's, which only the previous release heeds
  * @param vouchedFrom the histories from which only vouches and accepted losses lead to the seal's
  */
 record Succession(String address, List<UUID> vouchedFrom) {
     static final Succession NONE = new Succession("", List.of());
-
-    boolean isOf(String peerAddress, UUID history) {
-        return address.equals(peerAddress) && vouchedFrom.contains(history);
-    }
 
     void writeTo(Encoder out) {
         out.text(address).number(vouchedFrom.size());

@@ -2,7 +2,6 @@ package io.kestrel.consensus.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Identity;
@@ -435,30 +434,17 @@ class SealerTest {
         assertThat(SealDirectory.usual().sealsOf(folder)).hasSize(1);
     }
 
-    @Test
-    void butAVouchOnACopySaysNothingOfTheOriginal(@TempDir Path elsewhere) throws IOException {
-        sealer.close();
-        SealDirectory.usual().removeSealsOf(folder);
-        Path copy = elsewhere.resolve("copy");
-        makeAfter(folder.resolve("log"), copy);
-        sellAfterAVouchIn(copy);
-
-        restart(Vote.NONE);
-        SealDirectory.usual().removeSealsOf(copy);
-
-        assertClearedByItsAge();
-    }
-
-    /** Its clients have followed it there. */
-    @Test
-    void unlessTheNodeHadMovedThereWithItsAddress(@TempDir Path elsewhere) throws IOException {
+    /** Its clients may have followed it there, whatever address it had. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n1:7000", "n1:6000"})
+    void soIsTheOriginalAfterAVouchOnACopy(String address, @TempDir Path elsewhere) throws IOException {
         sealer.close();
         Path copy = elsewhere.resolve("copy");
         makeAfter(folder.resolve("log"), copy);
         sellAfterAVouchIn(copy);
 
         try (var back = new Sealer(SealDirectory.usual(), folder)) {
-            back.onAddress("n1:7000");
+            back.onAddress(address);
             back.start(identity, Vote.NONE, log, recalled::add);
 
             assertThat(back.forgotten()).contains("from before history");
@@ -468,29 +454,22 @@ class SealerTest {
         }
     }
 
-    /** Expected to fail: these are the steps of a drill, and only the operator knows where the clients went. */
     @Test
-    void orHadMovedThereAndToAnotherAddress(@TempDir Path elsewhere) throws IOException {
+    void alsoIfTheOriginalHasNoSealLeft(@TempDir Path elsewhere) throws IOException {
         sealer.close();
+        SealDirectory.usual().removeSealsOf(folder);
         Path copy = elsewhere.resolve("copy");
         makeAfter(folder.resolve("log"), copy);
         sellAfterAVouchIn(copy);
 
-        try (var back = new Sealer(SealDirectory.usual(), folder)) {
-            back.onAddress("n1:6000");
-            back.start(identity, Vote.NONE, log, recalled::add);
+        restart(Vote.NONE);
+        SealDirectory.usual().removeSealsOf(copy);
 
-            assumeTrue(
-                    back.forgotten() != null,
-                    "expected failure: a node that moved to a copy and a new address starts on the original");
-        } finally {
-            SealDirectory.usual().removeSealsOf(copy);
-        }
+        assertThat(sealer.forgotten()).contains("from before history");
     }
 
-    /** A clone of a volume is as old as its original. */
     @Test
-    void norDoesOneOnACloneThatHasSpentItsSeal(@TempDir Path elsewhere) throws IOException {
+    void orIfACloneHasSpentItsSeal(@TempDir Path elsewhere) throws IOException {
         sealer.close();
         SealDirectory.usual().removeSealsOf(folder);
         Path original = elsewhere.resolve("original");
@@ -505,9 +484,27 @@ class SealerTest {
         try (var again = new Sealer(SealDirectory.usual(), original)) {
             again.start(identity, Vote.NONE, log, recalled::add);
 
-            assertThat(again.forgotten()).isNull();
+            assertThat(again.forgotten()).contains("from before history");
         } finally {
             SealDirectory.usual().removeSealsOf(original);
+        }
+    }
+
+    @Test
+    void aDrillWithASealFolderOfItsOwnLeavesTheOriginalAlone(@TempDir Path elsewhere) throws IOException {
+        sealer.close();
+        Path copy = elsewhere.resolve("copy");
+        makeAfter(folder.resolve("log"), copy);
+        var drills = new SealDirectory(SealDirectory.usual().path().resolve("drill-" + UUID.randomUUID()));
+        try {
+            sellAfterAVouchIn(copy, drills);
+            assertThat(drills.sealsOf(copy)).hasSize(1);
+
+            restart(Vote.NONE);
+
+            assertThat(sealer.forgotten()).isNull();
+        } finally {
+            Disk.deleteTree(drills.path());
         }
     }
 
@@ -518,8 +515,12 @@ class SealerTest {
     }
 
     private void sellAfterAVouchIn(Path place) {
+        sellAfterAVouchIn(place, SealDirectory.usual());
+    }
+
+    private void sellAfterAVouchIn(Path place, SealDirectory seals) {
         var next = new Lineage(UUID.randomUUID(), identity.history(), new LogPoint(1, 1), Set.of());
-        try (var later = new Sealer(SealDirectory.usual(), place)) {
+        try (var later = new Sealer(seals, place)) {
             later.onAddress("n1:7000");
             later.onLineage(next);
             later.start(inHistory(next.history()), Vote.NONE, log, recalled::add);

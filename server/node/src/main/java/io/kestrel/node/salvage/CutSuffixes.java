@@ -30,16 +30,14 @@ public final class CutSuffixes implements AutoCloseable {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
 
     private final Path folder;
-    private final String node;
     private final SegmentLog log;
     private final Consumer<Throwable> onFatal;
     private volatile List<CutName> names = List.of();
     private volatile boolean closed;
     private @Nullable Loop loop;
 
-    public CutSuffixes(Path dataFolder, String node, SegmentLog log, Consumer<Throwable> onFatal) {
+    public CutSuffixes(Path dataFolder, SegmentLog log, Consumer<Throwable> onFatal) {
         this.folder = CutName.folderIn(dataFolder.toAbsolutePath());
-        this.node = node;
         this.log = log;
         this.onFatal = onFatal;
     }
@@ -179,8 +177,8 @@ public final class CutSuffixes implements AutoCloseable {
     private void check(CutName name) throws IOException {
         boolean isBack = name.index() <= log.lastIndex()
                 && log.chainAt(name.index()).hash().toString().equals(name.hash());
-        boolean isLost = !isBack
-                && (!(name.unsettled() instanceof UnsettledSuffix suffix) || suffix.mayHaveCommitted(log, node));
+        boolean isLost =
+                !isBack && (!(name.unsettled() instanceof UnsettledSuffix suffix) || suffix.mayHaveCommitted(log));
         Path moved = name.moveTo(isLost ? State.LOST : State.KEPT, folder);
         if (isLost && CutName.of(moved) instanceof CutName lost) LOG.error("{}", alarm(lost));
     }

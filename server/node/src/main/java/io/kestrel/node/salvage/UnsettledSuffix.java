@@ -10,8 +10,8 @@ import io.kestrel.log.io.LargeEntryLock;
  * that took its place must tell.
  *
  * <p>A leader that a trusted majority elected holds every commit, so what it lacks never was one. Any other names its
- * electors in its first barrier. A disk votes for no log that is behind its own. So if such a leader was behind this suffix
- * and had this node's vote, the node ran on an older disk, and nothing shows that the other electors did not.
+ * electors in its first barrier. If such a leader was behind this suffix, nothing shows that its electors' disks had not
+ * gone back. That holds whether or not this node was among them.
  *
  * <p>A leader that died before it wrote a barrier or a batch may have been of either kind, so the next one speaks for it.
  *
@@ -23,7 +23,7 @@ public record UnsettledSuffix(long afterIndex, long lastTerm) {
     private static final int MOST_ENTRIES_BETWEEN = 4096;
 
     /** @param log it has caught up with the cluster's */
-    boolean mayHaveCommitted(SegmentLog log, String node) {
+    boolean mayHaveCommitted(SegmentLog log) {
         long end = Math.min(log.lastIndex(), afterIndex + MOST_ENTRIES_BETWEEN);
         long servedTerm = 0;
         for (long index = Math.max(afterIndex, log.start().index()) + 1; index <= end; index++) {
@@ -35,7 +35,7 @@ public record UnsettledSuffix(long afterIndex, long lastTerm) {
                 servedTerm = term;
             if (entry != null
                     && entry.kind() == LogEntry.Kind.BARRIER
-                    && Barrier.parse(entry.payload()).hasUnprovenElector(node)) return true;
+                    && Barrier.parse(entry.payload()).hasUnprovenElectors()) return true;
         }
         return false;
     }

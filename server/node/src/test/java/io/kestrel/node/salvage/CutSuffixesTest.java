@@ -65,7 +65,7 @@ class CutSuffixesTest {
         logFolder = root.resolve("log");
         log = SegmentLog.open(logFolder, LogOptions.tiny());
         cuts = new CutSuffixes(
-                new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(data), "n1", log, Assertions::fail);
+                new FaultyDisk(root.resolve("undo"), health, _ -> false).wrap(data), log, Assertions::fail);
         addAnEntryWithoutABatch();
         sell("A1", "A2", "A3");
         addAnEntryWithoutABatch();
@@ -156,12 +156,13 @@ class CutSuffixesTest {
         assertThat(settled().state()).isEqualTo(State.KEPT);
     }
 
+    /** Below the default tolerance, disks that have gone back need no vote of this node. */
     @Test
-    void norDoesAnElectionWithoutItWhereNoOldDiskIsExpected() throws IOException {
+    void butAnElectionOfUnprovenDisksWithoutItDoes() throws IOException {
         cut(KEPT_INDEX);
         elect(2, "n2", "n3");
 
-        assertThat(settled().state()).isEqualTo(State.KEPT);
+        assertThat(settled().state()).isEqualTo(State.LOST);
     }
 
     @Test
