@@ -28,8 +28,7 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
     @Nullable
     String describe() {
         Voters voters = voter.voters();
-        if (voter.leader() == null && context.network().whyTooOld() instanceof String tooOld)
-            return "it needs a newer release. " + tooOld;
+        if (voter.leader() == null && context.network().whyIncompatible() instanceof String why) return why;
         if (voter.history() == null) {
             return ticker.bootstrap().isRestored()
                     ? NotReadyMessages.restored(

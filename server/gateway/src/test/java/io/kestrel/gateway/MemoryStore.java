@@ -169,8 +169,6 @@ public final class MemoryStore implements EventStore, Administration {
         if (forced == null) forced = ready ? forcedAnswer : notReady().asRefusal();
         if (forced != null) return CompletableFuture.completedFuture(group.answerAll(forced));
         Append first = group.members().getFirst();
-        if (first.isAbandon() && entryFormat < EntryFormat.CONTROL_RECORDS)
-            return CompletableFuture.completedFuture(group.answerAll(notReady().asRefusal()));
         if (first.isAbandon())
             return CompletableFuture.completedFuture(List.of(close(first.key(), new AppendResult.Abandoned())));
         if (holdsNextAppend.getAndSet(false)) return release.thenApply(_ -> commit(group));

@@ -2,7 +2,6 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -14,11 +13,10 @@ import io.grpc.StatusRuntimeException;
 import io.kestrel.gateway.call.ResendKey;
 import io.kestrel.gateway.umadb.DCBGrpc;
 import io.kestrel.gateway.umadb.Uma;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
-import io.kestrel.model.KeyLookup;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.node.api.Caller;
 import java.io.IOException;
@@ -109,8 +107,8 @@ class UmaDbTest extends GatewayTest {
 
     /** Its condition misses its own event, so only a key keeps it from landing twice. */
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void twoAttemptsThatOverlapDuringAnUpgradeAreStoredOnce(boolean overHttp, boolean upgradeEnds) {
+    @ValueSource(booleans = {false, true})
+    void twoAttemptsThatOverlapAreStoredOnce(boolean overHttp) {
         Uma.Event note = sold().clearTags().build();
         String json = "{'events':[{'type':'Sold','id':'%s','metadata':{'traceparent':'%s'}}],"
                 + "'condition':{'failIfEventsMatch':{'items':[{'tags':['s']}]}}}";
@@ -120,27 +118,15 @@ class UmaDbTest extends GatewayTest {
                         .path("position")
                         .asLong()
                 : append(unless(SEAT, 0).addEvents(traced(note, trace)));
-        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
         store.holdsNextAppend.set(true);
         var first = CompletableFuture.supplyAsync(() -> attempt.apply("1"), Thread::startVirtualThread);
         await("the first attempt", () -> !store.holdsNextAppend.get());
-        if (upgradeEnds) store.entryFormat = EntryFormat.NEWEST;
 
         assertThat(attempt.apply("2")).isOne();
         store.release.complete(null);
 
         assertThat(first.join()).isOne();
         assertThat(attempt.apply("1")).isOne();
-        assertThat(store.events()).hasSize(1);
-    }
-
-    @Test
-    void anAppendNeedsNoClaimInAFormatThatHasNoClosedKeys() {
-        Uma.Event sale = sold().clearMetadata().build();
-        store.entryFormat = EntryFormat.EVENTS_ONLY;
-
-        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "1")))).isOne();
-        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "2")))).isOne();
         assertThat(store.events()).hasSize(1);
     }
 
@@ -158,70 +144,51 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
-    void anAttemptThatItsCallerAbandonedDuringAnUpgradeStaysSoUnderAnotherTrace() {
+    void anAttemptWhoseKeyAnEarlierReleaseClaimedAndItsCallerAbandonedStaysSoUnderAnotherTrace() {
         Uma.Event sale = sold().clearMetadata().build();
-        var request = unless(SEAT, 0).addEvents(traced(sale, "1"));
-        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
-        store.holdsNextAppend.set(true);
-        var first = CompletableFuture.supplyAsync(() -> failure(request), Thread::startVirtualThread);
-        await("the first attempt", () -> !store.holdsNextAppend.get());
+        store.close(claim(unless(SEAT, 0).addEvents(traced(sale, "1"))), new AppendResult.Abandoned());
 
-        store.close(previousKeyOf(request), new AppendResult.Abandoned());
-        store.release.complete(null);
-
-        assertThat(first.join()).hasMessageContaining("abandoned");
         assertThat(failure(unless(SEAT, 0).addEvents(traced(sale, "2")))).hasMessageContaining("abandoned");
     }
 
     @Test
-    void anAttemptThatIsStillInANodeOfThePreviousReleaseIsStoredOnce() throws NoSuchAlgorithmException {
-        Uma.Event sale = with(sold().clearData().build(), "by", "user");
-        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
-        append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "2")));
-
-        appendAsAnEarlierBuild(sale);
-
-        assumeTrue(
-                store.events().size() == 1,
-                "expected failure: a resend under another trace overtook it, and both were stored");
-    }
-
-    @Test
-    void aNodeOfThePreviousReleaseDeclinesNoCopyOfAStoredAppend() {
+    void aClaimedKeyThatHadNoAnswerIsClosedBeforeAResendIsStored() {
         Uma.Event sale = sold().clearMetadata().build();
+        String claimed = claim(unless(SEAT, 0).addEvents(traced(sale, "1")));
 
-        KeyLookup known = overtake(
-                unless(SEAT, 0).addEvents(traced(sale, "1")), unless(SEAT, 0).addEvents(traced(sale, "2")));
+        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "2")))).isOne();
 
-        assertThat(known.committed()).isNotNull();
-    }
-
-    @Test
-    void norIfItHadNoConditionAndOnlyItsRetryHadATrace() {
-        Uma.Event sale = sold().clearMetadata().build();
-
-        KeyLookup known = overtake(
-                Uma.AppendRequest.newBuilder().addEvents(sale),
-                Uma.AppendRequest.newBuilder().addEvents(traced(sale, "2")));
-
-        assumeTrue(known.declined() == null, "expected failure: the key that it gives the first attempt is abandoned");
-    }
-
-    /** During an upgrade. Returns what the previous release would then find for a copy of the first. */
-    private KeyLookup overtake(Uma.AppendRequest.Builder request, Uma.AppendRequest.Builder retry) {
-        String key = previousKeyOf(request);
-        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
-        store.holdsNextAppend.set(true);
-        var first = CompletableFuture.supplyAsync(() -> append(request), Thread::startVirtualThread);
-        await("the first attempt", () -> !store.holdsNextAppend.get());
-        assertThat(append(retry)).isOne();
-        store.release.complete(null);
-        assertThat(first.join()).isOne();
-        assertThat(append(request)).isOne();
-        assertThat(append(retry)).isOne();
+        assertThat(store.lookUp(claimed, Consistency.FRESH, Caller.within(1, Duration.ofMinutes(1)))
+                        .join()
+                        .declined())
+                .isNotNull();
+        assertThat(append(unless(SEAT, 0).addEvents(traced(sale, "1")))).isOne();
         assertThat(store.events()).hasSize(1);
-        return store.lookUp(key, Consistency.FRESH, Caller.within(1, Duration.ofMinutes(1)))
-                .join();
+    }
+
+    /** Leaves the claim that a node made before entry format 5, and returns the claimed key. */
+    private String claim(Uma.AppendRequest.Builder request) {
+        store.nextAnswers.add(InvalidRequestException.malformed("events", "only its key is wanted")
+                .answer());
+        assertThat(failure(request)).hasMessageContaining("only its key is wanted");
+        String untraced = Objects.requireNonNull(store.lastKey);
+        String key = previousKeyOf(request);
+        int digestAt = key.lastIndexOf(':');
+        store.close(
+                key.substring(0, digestAt) + "~" + untraced.substring(untraced.lastIndexOf(':') + 1)
+                        + key.substring(digestAt),
+                new AppendResult.Abandoned());
+        return key;
+    }
+
+    /** An event of {@link #sold} with no metadata but its trace, under the key of the whole request. */
+    private void storeAsAnEarlierRelease(Uma.AppendRequest.Builder request) {
+        Uma.Event sale = request.getEvents(0);
+        String metadata = sale.getMetadataCount() == 0 ? "" : "'traceparent':'1'";
+        String body = "{'key':'%s','events':[{'type':'Sold','tags':['seat:A1'],'id':'%s','metadata':{%s}}]}";
+        assertThat(post("/v1/append", body.formatted(previousKeyOf(request), sale.getUuid(), metadata))
+                        .status())
+                .isEqualTo(200);
     }
 
     private static String previousKeyOf(Uma.AppendRequest.Builder request) {
@@ -230,63 +197,46 @@ class UmaDbTest extends GatewayTest {
         return Objects.requireNonNull(ResendKey.of("umadb", request.build()::toByteArray, List.of(identified)));
     }
 
-    @Test
-    void duringAnUpgradeAResendWithNoTraceFindsATracedAppend() {
-        Uma.Event sale = sold().build();
-        store.entryFormat = EntryFormat.CHAINED_ENTRIES;
-        long first = append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "1")));
-
-        assertThat(append(Uma.AppendRequest.newBuilder().addEvents(sale))).isEqualTo(first);
-    }
-
-    @Test
-    void anUnconditionalAppendFromBeforeFormatFourIsKnownUnderAnotherTrace() {
-        Uma.Event sale = sold().build();
-        store.entryFormat = EntryFormat.COMPRESSED_SEGMENTS;
-        long first = append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "1")));
-        store.entryFormat = EntryFormat.NEWEST;
-
-        long again = append(Uma.AppendRequest.newBuilder().addEvents(traced(sale, "2")));
-
-        assertThat(again).isEqualTo(first);
-    }
-
     @ParameterizedTest
-    @ValueSource(ints = {EntryFormat.COMPRESSED_SEGMENTS, EntryFormat.CHAINED_ENTRIES, EntryFormat.NEWEST})
-    void onlyOneOfTwoAttemptsNeedHaveATrace(int firstFormat) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void anAppendThatAnEarlierReleaseStoredIsKnownUnderAnyTraceOrNone(boolean hadATrace, boolean isConditional) {
+        Uma.Event sale = sold().clearMetadata().build();
+        Uma.AppendRequest.Builder request = isConditional ? unless(SEAT, 0) : Uma.AppendRequest.newBuilder();
+        storeAsAnEarlierRelease(request.clone().addEvents(hadATrace ? traced(sale, "1") : sale.toBuilder()));
+
+        for (var resend : List.of(traced(sale, "1"), traced(sale, "2"), sale.toBuilder()))
+            assertThat(append(request.clone().addEvents(resend))).isOne();
+        assertThat(store.events()).hasSize(1);
+    }
+
+    @Test
+    void onlyOneOfTwoAttemptsNeedHaveATrace() {
         for (boolean tracedFirst : List.of(true, false)) {
             Uma.Event sale = sold().build();
             String json = "{'events':[{'type':'Sold','id':'" + UUID.randomUUID() + "'%s}]}";
-            store.entryFormat = firstFormat;
             for (boolean isTraced : List.of(tracedFirst, !tracedFirst)) {
                 append(Uma.AppendRequest.newBuilder()
                         .addEvents(isTraced ? traced(sale, "1").build() : sale));
                 post("/dcb/append", json.formatted(isTraced ? ",'metadata':{'traceparent':'1'}" : ""));
-                store.entryFormat = EntryFormat.NEWEST;
             }
         }
 
         assertThat(store.events()).hasSize(4);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {EntryFormat.CHAINED_ENTRIES, EntryFormat.NEWEST})
-    void aRetryUnderAnotherTraceIsRecognisedPastAMarker(int firstFormat) {
-        store.entryFormat = firstFormat;
+    @Test
+    void aRetryUnderAnotherTraceIsRecognisedPastAMarker() {
         append(Uma.AppendRequest.newBuilder()
                 .setTrackingInfo(
                         Uma.TrackingInfo.newBuilder().setSource("upstream").setPosition(7)));
         Uma.Event sale = sold().build();
         long position = append(unless(ALL, 0).addEvents(traced(sale, "1")));
-        store.entryFormat = EntryFormat.NEWEST;
 
         assertThat(append(unless(ALL, 0).addEvents(traced(sale, "2")))).isEqualTo(position);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {EntryFormat.CHAINED_ENTRIES, EntryFormat.NEWEST})
-    void aRetryUnderAnotherTraceDoesNotConflictWithItself(int format) {
-        store.entryFormat = format;
+    @Test
+    void aRetryUnderAnotherTraceDoesNotConflictWithItself() {
         store.add(1, Event.of("A"));
         Uma.Event note = sold().clearTags().build();
         Uma.Event sale = sold().build();
@@ -305,10 +255,8 @@ class UmaDbTest extends GatewayTest {
         assertThat(store.events()).hasSize(4);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {EntryFormat.CHAINED_ENTRIES, EntryFormat.NEWEST})
-    void norDoesOneThroughTheRoutesOfTheDcbSuite(int format) {
-        store.entryFormat = format;
+    @Test
+    void norDoesOneThroughTheRoutesOfTheDcbSuite() {
         String sale = "{'events':[{'type':'Sold','tags':['s'],'id':'%s','metadata':{'traceparent':'%s'}}],"
                 + "'condition':{'failIfEventsMatch':{'items':[{'tags':['s']}]}}}";
         UUID id = UUID.randomUUID();
@@ -336,28 +284,6 @@ class UmaDbTest extends GatewayTest {
         Uma.Event other = sale.toBuilder().setData(ByteString.copyFromUtf8("x")).build();
         assertThat(append(Uma.AppendRequest.newBuilder().addEvents(traced(other, "1"))))
                 .isEqualTo(3);
-    }
-
-    @Test
-    void aTracedRequestKeepsThePreviousReleasesKeyUntilTheUpgradeAndIsKnownByItAfterwards() {
-        var request = Uma.AppendRequest.newBuilder()
-                .addEvents(traced(sold().clearMetadata().build(), "1"));
-        store.entryFormat = EntryFormat.COMPRESSED_SEGMENTS;
-        append(request);
-        String previous = ResendKey.of(
-                "umadb",
-                request.build()::toByteArray,
-                List.of(store.events().getFirst().event()));
-        assertThat(store.lookUp(
-                                Objects.requireNonNull(previous),
-                                Consistency.FRESH,
-                                Caller.within(1, Duration.ofMinutes(1)))
-                        .join()
-                        .committed())
-                .isNotNull();
-
-        store.entryFormat = EntryFormat.NEWEST;
-        assertThat(append(request)).isEqualTo(1);
     }
 
     @Test

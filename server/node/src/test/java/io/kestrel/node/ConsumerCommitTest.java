@@ -5,9 +5,7 @@ import static io.kestrel.node.ScriptedNode.caller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
-import io.kestrel.model.AppendResult;
 import io.kestrel.model.Condition;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
@@ -17,8 +15,6 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.model.Receipt;
-import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Consumers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,20 +33,6 @@ class ConsumerCommitTest {
 
     @TempDir
     Path folder;
-
-    @Test
-    void aClusterInAnEarlierFormatRefusesThem() {
-        try (var node = new ScriptedNode(folder).committingAtOnce()) {
-            node.consensus.format = EntryFormat.APPEND_EXTRAS - 1;
-
-            assertThatThrownBy(() -> node.store().consumers().put(MAIL, null, caller()))
-                    .isInstanceOf(UnavailableException.class)
-                    .hasMessageContaining("upgraded");
-            assertThat(node.send(Append.of(Event.of("MailSent")).acknowledging(new Receipt("mail", "1-1")))
-                            .join())
-                    .isInstanceOf(AppendResult.Refused.class);
-        }
-    }
 
     @Test
     void oneNackCannotSwellABatchAndADeletedConsumerLeavesNoRow() {

@@ -96,8 +96,8 @@ class ConsumerHandOverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {EntryFormat.APPEND_EXTRAS, EntryFormat.EXTENDED_RECORDS})
-    void aNacksDelayOutlivesItsLeaderOnceEveryVoterCanReadIt(int format) {
+    @ValueSource(ints = {EntryFormat.LEAST_SERVED, EntryFormat.NEWEST})
+    void aNacksDelayOutlivesItsLeader(int format) {
         try (var node = new ScriptedNode(folder).committingAtOnce()) {
             node.consensus.format = format;
             Consumers consumers = node.store().consumers();
@@ -109,7 +109,7 @@ class ConsumerHandOverTest {
         }
         try (var node = new ScriptedNode(folder).committingAtOnce()) {
             assertThat(next(node.store().consumers(), caller()).position().value())
-                    .isEqualTo(format == EntryFormat.EXTENDED_RECORDS ? 2 : 1);
+                    .isEqualTo(2);
         }
     }
 

@@ -142,23 +142,6 @@ class FrontsTest {
                 .isGreaterThan(before);
     }
 
-    /** As one of the previous release does. */
-    @Test
-    void ifTheLeaderGivesNoTermTheFrontAnswersOnceItHasApplied() throws InterruptedException {
-        AppendResult sold = commit(leader.send(buy("seat:1")));
-        var verdicts = new Verdicts(2);
-        verdicts.add(0, List.of(sold));
-        byte[] reply = verdicts.finish(Verdicts.COMPLETE, 0);
-        voterWithoutIndex.serve(PeerServices.BUNDLE, _ -> CompletableFuture.completedFuture(reply));
-        front.consensus.follow(voterWithoutIndex.self());
-
-        var answer = front.send(buy("seat:1"));
-
-        assertThat(answer.copy()).failsWithin(Duration.ofMillis(500));
-        giveTheFront(lastBatch);
-        assertThat(answer.join()).isEqualTo(sold);
-    }
-
     @Test
     void anAppendIsNotJudgedBeforeItsPredecessor() {
         leader.committingAtOnce();

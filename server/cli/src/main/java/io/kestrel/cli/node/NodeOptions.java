@@ -8,6 +8,7 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.gateway.GatewayOptions;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.node.config.KeepLocal;
 import io.kestrel.node.config.NodeConfig;
@@ -230,8 +231,7 @@ final class NodeOptions {
                         PeerOptions.of(cluster, member, peer.toString())
                                 .withSockets(security.peerSockets(cluster, member))
                                 .withLeaderZone(zoneName("--leader-zone", leaderZone))
-                                .withVersions(
-                                        Versions.CURRENT.readingUpTo(atLeast(1, "--max-entry-format", maxEntryFormat))),
+                                .withVersions(Versions.CURRENT.readingUpTo(heldFormat())),
                         consensus(self))
                 .withTree(tree())
                 .withArchive(archive.options())
@@ -338,6 +338,14 @@ final class NodeOptions {
         if (!Member.isName(name)) {
             throw CommandFailure.invalid(what + " must be " + Member.NAME_RULE + ", not '" + name + "'.");
         }
+    }
+
+    private int heldFormat() {
+        if (maxEntryFormat >= EntryFormat.LEAST_SERVED) return maxEntryFormat;
+        throw CommandFailure.invalid(
+                ("--max-entry-format must be at least %d, since this release serves in no older format. Leave it out, or give %1$d. "
+                                + "An older folder rises to that format as its cluster starts.")
+                        .formatted(EntryFormat.LEAST_SERVED));
     }
 
     static int atLeast(int least, String option, int value) {

@@ -81,6 +81,15 @@ record Hello(
                 .formatted(member.id(), versions.release(), lack, other.versions.release());
     }
 
+    /** Says so, if the sender keeps its cluster at a format in which this release serves nothing. */
+    @Nullable
+    String whyHeldTooLow() {
+        if (versions.newestFormat() >= EntryFormat.LEAST_SERVED) return null;
+        return ("%s is held at entry format %d, and a rolling upgrade needs format %d. Restart every voter without "
+                        + "--max-entry-format before you upgrade it, or stop all nodes and start them with this release.")
+                .formatted(member.id(), versions.newestFormat(), EntryFormat.LEAST_SERVED);
+    }
+
     /** Why a node of this cluster and history must not talk to the sender, or null if it may. */
     @Nullable
     String objection(String ownCluster, @Nullable UUID ownHistory) {

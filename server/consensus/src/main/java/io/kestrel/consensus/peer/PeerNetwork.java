@@ -332,12 +332,14 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null || isForeign(hello) ? null : hello.versions();
     }
 
-    /** Says so, if a node of this cluster has shown that this one is too old for it. */
-    public @Nullable String whyTooOld() {
+    /** Says so, if a node of this cluster has shown that this one's release or the cluster's format must change. */
+    public @Nullable String whyIncompatible() {
         Hello own = hello(history, Lane.CALLS);
         return heardAt.values().stream()
                 .filter(peer -> !isForeign(peer))
-                .map(own::tooOldFor)
+                .map(peer -> own.tooOldFor(peer) instanceof String tooOld
+                        ? "it needs a newer release. " + tooOld
+                        : peer.whyHeldTooLow())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -398,7 +400,8 @@ public final class PeerNetwork implements AutoCloseable {
     private @Nullable String objectionTo(Hello peer, @Nullable UUID ownHistory) {
         if (peer.objection(options.cluster(), ownHistory) instanceof String foreign) return foreign;
         Hello own = hello(ownHistory, Lane.CALLS);
-        return own.tooOldFor(peer) instanceof String tooOld ? tooOld : peer.tooOldFor(own);
+        if (own.tooOldFor(peer) instanceof String tooOld) return tooOld;
+        return peer.tooOldFor(own) instanceof String tooOld ? tooOld : peer.whyHeldTooLow();
     }
 
     private boolean isForeign(Hello peer) {

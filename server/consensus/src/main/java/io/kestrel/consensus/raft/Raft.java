@@ -27,6 +27,7 @@ import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.write.KnownCommit;
 import io.kestrel.model.UnavailableException;
 import java.nio.ByteBuffer;
@@ -312,9 +313,10 @@ public final class Raft {
 
     public CompletableFuture<Long> propose(long term, Barrier barrier) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
-        // Every barrier repeats the format, for nodes that were not there when the founders agreed on it.
-        Barrier whole = listener.archiveGate()
-                .notedIn(barrier.withFormat(raftHost.format().current()));
+        // Every barrier repeats the format, for nodes that were not there when the founders agreed on it. An older log
+        // rises with the first, and waits for no absent voter: whoever may talk to this node reads that format.
+        int format = Math.max(raftHost.format().current(), EntryFormat.LEAST_SERVED);
+        Barrier whole = listener.archiveGate().notedIn(barrier.withFormat(format));
         submit(term, whole.toBytes(), new RaftStateMachine.Awaited(applied));
         return applied;
     }

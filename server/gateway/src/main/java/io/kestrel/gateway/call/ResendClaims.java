@@ -1,6 +1,5 @@
 package io.kestrel.gateway.call;
 
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -10,54 +9,29 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /**
- * Lets at most one attempt of a request commit, although during an upgrade each trace gives it another key.
- *
- * <p>The first attempt claims its key in the log, by closing one whose name holds both that and the untraced key. An attempt uses a claimed
- * key only if it finds no other claimed, so that key is the first. Otherwise it closes every claimed key and takes the untraced one, unless
- * one of them has had its answer.
+ * The claims that earlier releases left in the log, from when each trace gave an attempt another key. An attempt claimed its key by
+ * closing one whose name holds both that and the untraced key.
  *
  * @param family the protocol, with which an earlier release's key begins
  * @param id the first event's, which comes next
  */
 record ResendClaims(Call call, String family, String id, String untraced) {
-    /** Once a key is claimed, later attempts claim no other but the untraced one. So only attempts that overlap can make this many. */
+    /** Only attempts that overlapped could make this many. */
     private static final int MOST_CLAIMS = 100;
 
-    /**
-     * @param wanted the key that an earlier release would give this attempt
-     * @param isUpgraded as the node knew before it looked any key up
-     */
-    String choose(String wanted, boolean isUpgraded) {
-        List<String> claimed = claimed(Consistency.ANY);
-        // That format has no closed keys, and so no claims.
-        if (claimed.isEmpty() && call.entryFormat() == EntryFormat.EVENTS_ONLY) return wanted;
-        if (!isUpgraded && claimed.size() <= 1) {
-            if (claimed.isEmpty()) claim(wanted);
-            claimed = claimed(Consistency.FRESH);
-            // An attempt after the upgrade claims nothing, and finds only the claims from before it.
-            if (claimed.size() == 1
-                    && mayTake(claimed.getFirst(), wanted)
-                    && call.entryFormat() < EntryFormat.EXTENDED_RECORDS) return claimed.getFirst();
-        }
+    /** A claimed key that has had its answer. If there is none, it closes them all and gives the untraced one. */
+    String choose() {
         List<String> traced =
-                claimed.stream().filter(key -> !key.equals(untraced)).toList();
+                claimed().stream().filter(key -> !key.equals(untraced)).toList();
         if (traced.isEmpty()) return untraced;
         for (String key : traced) {
             if (isFinal(key)) return key;
         }
-        claim(untraced);
+        close(claimOf(untraced));
         for (String key : traced) {
             if (!TracedResend.isAbandoned(close(key))) return key;
         }
         return untraced;
-    }
-
-    /**
-     * Taking another attempt's key leaves it open, so an earlier release finds the events when that attempt comes again. But where that
-     * release gives every trace the untraced key, it would store them twice.
-     */
-    private boolean mayTake(String claimed, String wanted) {
-        return claimed.equals(wanted) || !wanted.equals(untraced);
     }
 
     /** Whether it has an answer, and was not just closed to make way for the untraced key. */
@@ -68,8 +42,8 @@ record ResendClaims(Call call, String family, String id, String untraced) {
                 || call.lookUpBeyondScope(claimOf(untraced)).declined() == null;
     }
 
-    private List<String> claimed(Consistency consistency) {
-        List<String> claims = call.keys(family, start(), MOST_CLAIMS + 1, consistency);
+    private List<String> claimed() {
+        List<String> claims = call.keys(family, start(), MOST_CLAIMS + 1, Consistency.ANY);
         if (claims.size() > MOST_CLAIMS)
             throw InvalidRequestException.tooLarge(
                     "events",
@@ -77,10 +51,6 @@ record ResendClaims(Call call, String family, String id, String untraced) {
         return claims.stream()
                 .map(claim -> claim.equals(claimOf(untraced)) ? untraced : family + id + ":" + digestOf(claim))
                 .toList();
-    }
-
-    private void claim(String key) {
-        close(claimOf(key));
     }
 
     /** Keys hold for the life of the log, so this layout never changes. */

@@ -1,7 +1,6 @@
 package io.kestrel.gateway.call;
 
 import com.google.protobuf.CodedOutputStream;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
@@ -42,7 +41,7 @@ public final class TracedResend {
             Position after,
             Supplier<byte[]> rest) {}
 
-    private volatile OptionalLong upgradeSeenNanos = OptionalLong.empty();
+    private volatile OptionalLong firstUseNanos = OptionalLong.empty();
     private volatile boolean hasEveryEarlierKey;
 
     TracedResend() {}
@@ -52,13 +51,9 @@ public final class TracedResend {
         return ResendKey.areIdentified(events) && events.stream().anyMatch(Event::hasTraceContext);
     }
 
-    /**
-     * A key that leaves the trace context out. Earlier releases make the whole request's key, so that one is kept while such a node
-     * may get the resend, or if the log has it for this attempt or another.
-     */
+    /** A key that leaves the trace context out, unless the log has an earlier release's key for this attempt or another. */
     String keyFor(Call call, Keyless append) {
-        boolean isUpgraded = call.entryFormat() >= EntryFormat.EXTENDED_RECORDS;
-        if (isUpgraded && upgradeSeenNanos.isEmpty()) upgradeSeenNanos = OptionalLong.of(System.nanoTime());
+        if (firstUseNanos.isEmpty()) firstUseNanos = OptionalLong.of(System.nanoTime());
         String untraced = Objects.requireNonNull(
                 ResendKey.of("untraced", () -> untraced(append.events, append.rest.get()), append.events));
         // The whole request's key begins with its protocol and its first UUID, whatever the trace.
@@ -67,8 +62,8 @@ public final class TracedResend {
         var claims =
                 new ResendClaims(call, own.substring(0, idAt), own.substring(idAt, own.lastIndexOf(':')), untraced);
         List<String> alike = earlierKeysAndClaims(call, claims);
-        if (isUpgraded && alike.isEmpty()) return untraced;
-        if (!alike.isEmpty() && claims.isFinal(own)) return own;
+        if (alike.isEmpty()) return untraced;
+        if (claims.isFinal(own)) return own;
         for (String key : alike) {
             if (differsOnlyInItsTrace(call, key, append.asStored)) return key;
         }
@@ -76,9 +71,7 @@ public final class TracedResend {
         for (String key : alike) {
             if (mayHaveDeclined(call, key, append)) return key;
         }
-        boolean isUntracedInFour = isPossible(append.events) && !append.onlyConditional;
-        return claims.choose(
-                isUntracedInFour && call.entryFormat() >= EntryFormat.CHAINED_ENTRIES ? untraced : own, isUpgraded);
+        return claims.choose();
     }
 
     /** Another attempt may have closed the key to make way for one that they share. If so, {@link #keyFor} now gives that. */
@@ -88,7 +81,7 @@ public final class TracedResend {
 
     private List<String> earlierKeysAndClaims(Call call, ResendClaims request) {
         boolean hasSettled =
-                upgradeSeenNanos.isPresent() && System.nanoTime() - upgradeSeenNanos.getAsLong() > SETTLING_NANOS;
+                firstUseNanos.isPresent() && System.nanoTime() - firstUseNanos.getAsLong() > SETTLING_NANOS;
         List<String> alike = call.keys(
                 request.family(),
                 request.id(),

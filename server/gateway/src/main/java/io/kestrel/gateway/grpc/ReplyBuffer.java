@@ -1,6 +1,5 @@
 package io.kestrel.gateway.grpc;
 
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.EventStore;
@@ -95,7 +94,7 @@ final class ReplyBuffer {
             full.add(Wire.Replies.newBuilder().setHistory(history.toString()).build());
             toldHistory = true;
         }
-        if (!toldOfOrder && store.ping().entryFormat() >= EntryFormat.EXTENDED_RECORDS) {
+        if (!toldOfOrder) {
             full.add(Wire.Replies.newBuilder().setKeepsOrder(true).build());
             toldOfOrder = true;
         }

@@ -30,6 +30,10 @@ public final class EntryFormat {
     public static final int ELAPSED_TIME = 6;
 
     public static final int OLDEST = EVENTS_ONLY;
+
+    /** A node serves only once its cluster writes this format or a later one. */
+    public static final int LEAST_SERVED = EXTENDED_RECORDS;
+
     public static final int NEWEST = ELAPSED_TIME;
 
     /** In every format a batch begins with its hash, and then this number. */

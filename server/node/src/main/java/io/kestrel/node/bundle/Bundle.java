@@ -13,7 +13,7 @@ import java.util.List;
  * </pre>
  *
  * @param front the sender's id
- * @param index changes whenever the sender opens or rebuilds its index. Only a leader of protocol 4 looks at it.
+ * @param index changes whenever the sender opens or rebuilds its index. Nobody looks at it, but protocol 5 has the field.
  */
 public record Bundle(String front, long index, List<Forwarded> requests) {
     public static final int MOST_REQUESTS = 1024;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param body as the client sent it, if that was plain
  * @param findings null if the leader is to resolve it
  * @param writer as in {@code Caller}
- * @param order likewise. Only in a cluster that writes entry format 5, all of whose nodes speak protocol 5.
+ * @param order likewise.
  */
 public record Forwarded(
         long client,

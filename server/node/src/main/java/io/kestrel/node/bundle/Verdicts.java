@@ -22,7 +22,7 @@ import java.util.function.ObjIntConsumer;
  * </pre>
  *
  * <p>The term is that of a committed entry at or after every position in the answers. Its record has the shape of a second answer
- * to the last request, which a front of protocol 4 passes over.
+ * to the last request.
  */
 public final class Verdicts {
     /** In place of a ticket, when no answer is left to come. */

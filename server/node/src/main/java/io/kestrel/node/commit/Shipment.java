@@ -9,7 +9,6 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Verdicts;
-import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
@@ -27,7 +26,6 @@ final class Shipment implements Deadlines.Watched {
     private final long term;
     private final long salt;
     private final LongConsumer onCommittedTerm;
-    private final IndexedLog indexed;
 
     /** One that has its answer is let go, since it is no longer charged for. */
     private final AtomicReferenceArray<@Nullable PendingAppend> appends;
@@ -43,10 +41,8 @@ final class Shipment implements Deadlines.Watched {
             long term,
             long salt,
             LongConsumer onCommittedTerm,
-            IndexedLog indexed,
             List<PendingAppend> sent) {
         this.onCommittedTerm = onCommittedTerm;
-        this.indexed = indexed;
         this.consensus = consensus;
         this.network = network;
         this.address = address;
@@ -82,42 +78,13 @@ final class Shipment implements Deadlines.Watched {
     }
 
     private void onVerdicts(byte[] reply) {
-        long committedTerm = Verdicts.termOf(reply);
-        onCommittedTerm.accept(committedTerm);
-        long ticket = Verdicts.read(reply, committedTerm > 0 ? this::answer : this::answerOnceApplied);
+        onCommittedTerm.accept(Verdicts.termOf(reply));
+        long ticket = Verdicts.read(reply, this::answer);
         if (ticket != Verdicts.COMPLETE)
             call(
                     Lane.CALLS,
                     PeerServices.MORE_VERDICTS,
                     ByteBuffer.allocate(Long.BYTES).putLong(ticket).array());
-    }
-
-    /** The previous release gives no term, and this node's own speaks only for what it has applied. */
-    private void answerOnceApplied(List<AppendResult> answers, int request) {
-        long position = answers.stream().mapToLong(Shipment::furthestPositionIn).reduce(0, Math::max);
-        if (position <= indexed.head()) {
-            answer(answers, request);
-            return;
-        }
-        var _ = indexed.reach(position, lastDeadlineNanos).whenComplete((_, failure) -> {
-            if (failure == null) answer(answers, request);
-            else fail(request, true);
-        });
-    }
-
-    private static long furthestPositionIn(AppendResult answer) {
-        return switch (answer) {
-            case AppendResult.Committed committed -> committed.last().value();
-            case AppendResult.Declined declined -> declined.position().value();
-            case AppendResult.Conflict conflict -> {
-                if (conflict.missed() instanceof AppendResult.Missed missed)
-                    yield missed.head().value();
-                yield conflict.cause() instanceof AppendResult.BrokenClause broken
-                        ? broken.position().value()
-                        : 0;
-            }
-            case AppendResult.Refused _, AppendResult.Unknown _, AppendResult.Invalid _ -> 0;
-        };
     }
 
     private void answer(List<AppendResult> answers, int request) {

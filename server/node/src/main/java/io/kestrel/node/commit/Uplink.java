@@ -91,8 +91,8 @@ final class Uplink implements AutoCloseable {
         }
 
         if (!appends.isEmpty()) {
-            var shipment = new Shipment(
-                    consensus, network, upstream.peerAddress(), term, salt, onCommittedTerm, indexed, appends);
+            var shipment =
+                    new Shipment(consensus, network, upstream.peerAddress(), term, salt, onCommittedTerm, appends);
             shipment.send(new Bundle(network.self().id(), salt + indexed.replacements(), requests));
             deadlines.watch(shipment);
         }

@@ -1,7 +1,6 @@
 package io.kestrel.node.confirm;
 
 import io.kestrel.consensus.peer.PeerNetwork;
-import io.kestrel.consensus.peer.Versions;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
@@ -9,7 +8,6 @@ import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +21,6 @@ final class Confirmer {
     /** It fills a usual packet. */
     static final int LEAST_LARGE_BYTES = 1500;
 
-    private static final int FIRST_PROTOCOL = 5;
     private static final int BUNDLE_BYTES = 64 << 10;
 
     /** A call keeps its groups in memory although another voter has confirmed them, and they are not charged for any more. */
@@ -78,11 +75,6 @@ final class Confirmer {
         return member.id();
     }
 
-    boolean isOfEarlierRelease() {
-        return network.versionsAt(member.peerAddress()) instanceof Versions its
-                && its.newestProtocol() < FIRST_PROTOCOL;
-    }
-
     /** Unless it has a stance already. */
     void ask(OpenQuestion question) {
         if (question.stances.putIfAbsent(id(), OpenQuestion.Stance.ASKED) == null) unsent.add(question);
@@ -129,8 +121,6 @@ final class Confirmer {
 
     private CompletableFuture<List<Opinion>> opinionsOf(List<OpenQuestion> questions, ChainHead indexed) {
         int groups = questions.size();
-        if (isOfEarlierRelease())
-            return CompletableFuture.completedFuture(Collections.nCopies(groups, Opinion.None.UNABLE));
         long nowNanos = System.nanoTime();
         if (isSilent(nowNanos) || !hasRoomFor(Kind.of(questions.getFirst())))
             return CompletableFuture.failedFuture(Unavailable.overloaded());
@@ -169,7 +159,7 @@ final class Confirmer {
 
     /** Tells a voter that is gone from one that is still counting. */
     void probe(long nowNanos) {
-        if (isProbed || nowNanos - probedNanos < BETWEEN_PROBES_NANOS || isOfEarlierRelease()) return;
+        if (isProbed || nowNanos - probedNanos < BETWEEN_PROBES_NANOS) return;
         isProbed = true;
         byte[] request = new ConfirmRequest(true, 0, 0, List.of()).encode();
         var _ = network.call(member.peerAddress(), PeerServices.CONFIRM_FINDINGS, request, PROBE_TIMEOUT)
@@ -184,7 +174,7 @@ final class Confirmer {
 
     /** Its failure is no silence, since small questions may still pass. */
     void probeWithALargeCall(int bytes, long nowNanos) {
-        if (hasALargeProbe || nowNanos - probedLargeNanos < BETWEEN_PROBES_NANOS || isOfEarlierRelease()) return;
+        if (hasALargeProbe || nowNanos - probedLargeNanos < BETWEEN_PROBES_NANOS) return;
         hasALargeProbe = true;
         owesALargeAnswer = true;
         var _ = network.call(
@@ -203,7 +193,7 @@ final class Confirmer {
 
     /** Whether it has answered no large call since the last such probe. */
     boolean owesALargeAnswer() {
-        return owesALargeAnswer && !isOfEarlierRelease();
+        return owesALargeAnswer;
     }
 
     boolean isSilent(long nowNanos) {

@@ -256,8 +256,8 @@ public final class CrossCheck implements AutoCloseable {
             question.confirmed.completeExceptionally(Unavailable.notReady());
             return;
         }
-        // Neither a rolling upgrade nor a sole voter has anything to put right.
-        if (!voters.isEmpty() && voters.stream().noneMatch(Confirmer::isOfEarlierRelease)) wentAloneNanos = nowNanos;
+        // A sole voter has nothing to put right.
+        if (!voters.isEmpty()) wentAloneNanos = nowNanos;
         unconfirmed.increment();
         question.confirmed.complete(true);
     }

@@ -25,7 +25,6 @@ final class DealerCalls {
         RECEIVE,
         SETTLE,
         UNPARK,
-        // From protocol 5.
         RENEW,
         HOLDS
     }
@@ -34,8 +33,6 @@ final class DealerCalls {
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(5);
 
     private final DealerLink link;
-    /** As the last offer showed. A leader of protocol 4 counts an attempt as it deals, and knows no {@code RENEW}. */
-    private volatile boolean leaderRenews;
 
     DealerCalls(DealerLink link) {
         this.link = link;
@@ -81,8 +78,7 @@ final class DealerCalls {
     }
 
     /**
-     * A key counts only together with its call, and every release must derive the same id from the two. The id comes last, where a leader
-     * of protocol 4 does not look.
+     * A key counts only together with its call, and every release must derive the same id from the two.
      */
     private Decoder change(Encoder call, @Nullable String key, Caller caller) {
         if (key != null)
@@ -112,7 +108,6 @@ final class DealerCalls {
                 : UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits() >>> 1;
     }
 
-    /** The last two numbers lie where protocol 4 does not look, and so does all that follows the messages in the answer. */
     private static Encoder receiving(String consumer, Demand demand, long waitNanos) {
         return new Encoder()
                 .choice(Kind.RECEIVE)
@@ -125,8 +120,7 @@ final class DealerCalls {
     }
 
     /**
-     * It travels as a demand for no message, with the echo in place of its bytes, which a leader of protocol 4 can answer too. That one
-     * calls no receipt stale.
+     * It travels as a demand for no message, with the echo in place of its bytes.
      */
     Confirmation confirm(String consumer, long worker, long echo, List<Lease> leases, Caller caller) {
         Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, echo, 0, true, worker), 0)), caller);
@@ -145,10 +139,7 @@ final class DealerCalls {
             for (int i = 0; i < positions.length; i++) positions[i] = numbers.next() + (i == 0 ? 0 : positions[0]);
             dealt.add(new Dealt(new EventPositions(positions), serial + numbers.next(), attempt, eventBytes));
         }
-        leaderRenews = in.hasMore();
-        return in.hasMore()
-                ? new Offer(dealt, in.number(), in.text(), (int) in.number(), Duration.ofMillis(in.number()))
-                : new Offer(dealt, 0, "", 0, Duration.ZERO);
+        return new Offer(dealt, in.number(), in.text(), (int) in.number(), Duration.ofMillis(in.number()));
     }
 
     private static CompletableFuture<Encoder> answerReceive(Dealer dealer, Decoder in, long deadlineNanos) {
@@ -156,16 +147,15 @@ final class DealerCalls {
         int max = (int) in.number();
         long mostBytes = in.number();
         long waitNanos = in.number();
-        boolean confirms = in.hasMore();
-        long largestBytes = confirms ? in.number() : Long.MAX_VALUE;
-        long worker = in.hasMore() ? in.number() : RunningHandlers.NO_WORKER;
+        long largestBytes = in.number();
+        long worker = in.number();
         if (max == 0)
             return dealer.confirm(consumer, worker, /* echo= */ mostBytes, leasesAtEnd(in))
                     .thenApply(answer -> new Encoder()
                             .number(answer.serial())
                             .bytes(answer.stale().toByteArray()));
         return dealer.receive(
-                        consumer, new Demand(max, mostBytes, largestBytes, confirms, worker), waitNanos, deadlineNanos)
+                        consumer, new Demand(max, mostBytes, largestBytes, true, worker), waitNanos, deadlineNanos)
                 .thenApply(DealerCalls::encode);
     }
 
@@ -201,15 +191,13 @@ final class DealerCalls {
 
     /** It does not wait. If the leader never hears of it, these deliveries count only if the worker says that they failed. */
     void confirmHandOver(String consumer, List<Lease> leases) {
-        if (leaderRenews && !leases.isEmpty()) link.send(renewal(consumer, leases, true), NOTICE_TIMEOUT);
+        if (!leases.isEmpty()) link.send(renewal(consumer, leases, true), NOTICE_TIMEOUT);
     }
 
     /** Answers as {@link #settle} does. */
     BitSet renew(String consumer, List<Lease> leases, Caller caller) {
-        return leaderRenews
-                ? BitSet.valueOf(
-                        link.call(renewal(consumer, leases, false), caller).bytes())
-                : new BitSet();
+        return BitSet.valueOf(
+                link.call(renewal(consumer, leases, false), caller).bytes());
     }
 
     private static Encoder renewal(String consumer, List<Lease> leases, boolean areHandedOver) {

@@ -5,7 +5,6 @@ import io.kestrel.consensus.peer.PeerCallException;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
@@ -53,17 +52,6 @@ final class DealerLink {
 
     void requireAvailable() {
         if (!readiness.isReady()) throw readiness.refusal();
-        requireFormat();
-    }
-
-    private void requireFormat() {
-        if (consensus.role() != NodeStatus.Role.REPLICA && consensus.writableFormat() < EntryFormat.APPEND_EXTRAS)
-            throw new UnavailableException("consumers need every voter to be upgraded first", Duration.ofSeconds(1));
-    }
-
-    /** Whether the leader may be of protocol 4. A read replica cannot tell. */
-    boolean awaitsUpgrade() {
-        return consensus.role() != NodeStatus.Role.REPLICA && consensus.writableFormat() < EntryFormat.EXTENDED_RECORDS;
     }
 
     /** For a call that may get lost. It does not wait for the answer. */
@@ -102,7 +90,6 @@ final class DealerLink {
 
     private CompletableFuture<byte[]> route(byte[] request, boolean mayPassOn) {
         if (!readiness.hasSoundLog()) throw readiness.refusal();
-        requireFormat();
         var in = new Decoder(request);
         long nanosLeft = in.number();
         if (nanosLeft <= 0) throw Unavailable.timedOut();

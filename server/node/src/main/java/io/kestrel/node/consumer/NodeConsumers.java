@@ -15,7 +15,6 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.ReceivedMessages;
-import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.read.Reads;
@@ -137,9 +136,6 @@ public final class NodeConsumers implements Consumers {
 
     @Override
     public boolean holds(Receipt receipt, Caller caller) {
-        if (link.awaitsUpgrade())
-            throw new UnavailableException(
-                    "checking a receipt needs every voter to be upgraded first", Duration.ofSeconds(1));
         return leader.holds(receipt, caller);
     }
 

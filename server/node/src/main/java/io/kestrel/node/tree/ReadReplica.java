@@ -127,7 +127,7 @@ public final class ReadReplica implements Consensus {
         return !closed
                 && running instanceof Running parts
                 && parts.fetcher.hasCaughtUp()
-                && (treePosition.parent() != null || network.whyTooOld() == null)
+                && (treePosition.parent() != null || network.whyIncompatible() == null)
                 && parts.search.whySuperseded() == null
                 && treePosition.disputedIndex() == TreePosition.UNDISPUTED;
     }
@@ -192,7 +192,7 @@ public final class ReadReplica implements Consensus {
         if (treePosition.disputedIndex() != TreePosition.UNDISPUTED)
             return "it needs a voter to say whether this node's log is the cluster's, since another node's differs.";
         if (!(treePosition.parent() instanceof Member parent)) {
-            if (network.whyTooOld() instanceof String tooOld) return "it needs a newer release. " + tooOld;
+            if (network.whyIncompatible() instanceof String why) return why;
             return "it has found no member to follow (%s). Check --replica-of and --cluster, and that the voters are running."
                     .formatted(parts.search.lastSetback());
         }
