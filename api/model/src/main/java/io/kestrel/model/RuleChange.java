@@ -15,14 +15,26 @@ import org.jspecify.annotations.Nullable;
  * @param rule null to remove
  * @param key makes the change safe to send again: a delayed copy cannot undo a later change. It counts only together with
  *     the change, so the same key on another change does not stop that one.
+ * @param force sets the rule although it would decline pending follow-ups. Otherwise that is invalid.
  */
-public record RuleChange(String name, @Nullable Rule rule, String key) {
+public record RuleChange(String name, @Nullable Rule rule, String key, boolean force) {
     /** No client's key begins so, or a writer could close an admin's key, and the change would pass for made. */
     static final String LOG_KEY_PREFIX = "\0rule:";
+
+    /** Part of the refusal of an attempt that changed nothing, and whose work the next attempt continues. */
+    public static final String STILL_CHECKING = "the pending follow-ups are still being checked against the rule";
 
     public RuleChange {
         Objects.requireNonNull(key, "key");
         if (rule != null && !rule.name().equals(name)) throw new IllegalArgumentException("the rule has another name");
+    }
+
+    public RuleChange(String name, @Nullable Rule rule, String key) {
+        this(name, rule, key, false);
+    }
+
+    public RuleChange forced() {
+        return new RuleChange(name, rule, key, true);
     }
 
     public static RuleChange set(Rule rule) {

@@ -7,9 +7,11 @@ import java.util.List;
  * can only come from events that were committed while the rule was not in force.
  *
  * @param checked how many tags this page looked at
- * @param resumeAfter the tag after which the next page begins, or empty if this is the last
+ * @param resumeAfter says where the next page begins, or is empty if this is the last
+ * @param followUps pending ones that the rule would decline. They come after all the tags.
  */
-public record RuleViolations(Position head, List<Violation> violations, long checked, String resumeAfter) {
+public record RuleViolations(
+        Position head, List<Violation> violations, long checked, String resumeAfter, List<AtRisk> followUps) {
     /** At most so many of a tag's events that lack an amount are named. */
     public static final int MOST_NAMED = 10;
 
@@ -29,7 +31,15 @@ public record RuleViolations(Position head, List<Violation> violations, long che
         }
     }
 
+    /** @param position the last of the append that carries the follow-up */
+    public record AtRisk(Position position, String reason) {}
+
     public RuleViolations {
         violations = List.copyOf(violations);
+        followUps = List.copyOf(followUps);
+    }
+
+    public RuleViolations(Position head, List<Violation> violations, long checked, String resumeAfter) {
+        this(head, violations, checked, resumeAfter, List.of());
     }
 }

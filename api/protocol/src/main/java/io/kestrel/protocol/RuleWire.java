@@ -39,7 +39,7 @@ public final class RuleWire {
     }
 
     public static AdminWire.RuleChange toWire(RuleChange change) {
-        var wire = AdminWire.RuleChange.newBuilder().setKey(change.key());
+        var wire = AdminWire.RuleChange.newBuilder().setKey(change.key()).setForce(change.force());
         Rule rule = change.rule();
         return (rule == null ? wire.setRemove(change.name()) : wire.setSet(toWire(rule))).build();
     }
@@ -49,7 +49,7 @@ public final class RuleWire {
         FromWire.requireKnownFields(wire);
         String key = wire.getKey().isEmpty() ? Keys.next() : wire.getKey();
         return switch (wire.getChangeCase()) {
-            case SET -> new RuleChange(wire.getSet().getName(), fromWire(wire.getSet()), key);
+            case SET -> new RuleChange(wire.getSet().getName(), fromWire(wire.getSet()), key, wire.getForce());
             case REMOVE -> new RuleChange(wire.getRemove(), null, key);
             case CHANGE_NOT_SET -> throw malformed("set", "is missing; give a rule to set, or a name to remove");
         };
@@ -80,6 +80,8 @@ public final class RuleWire {
                 .setHead(page.head().value())
                 .setChecked(page.checked())
                 .setResumeAfter(page.resumeAfter());
+        for (RuleViolations.AtRisk followUp : page.followUps())
+            wire.addFollowUpsBuilder().setPosition(followUp.position().value()).setReason(followUp.reason());
         for (RuleViolations.Violation violation : page.violations())
             wire.addViolationsBuilder()
                     .setTag(violation.tag())
@@ -103,6 +105,10 @@ public final class RuleWire {
                                         .toList()))
                         .toList(),
                 wire.getChecked(),
-                wire.getResumeAfter());
+                wire.getResumeAfter(),
+                wire.getFollowUpsList().stream()
+                        .map(followUp ->
+                                new RuleViolations.AtRisk(Position.of(followUp.getPosition()), followUp.getReason()))
+                        .toList());
     }
 }

@@ -6,6 +6,7 @@ import io.grpc.MethodDescriptor;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.DeclinedFollowUps;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.NodeStatus;
@@ -14,6 +15,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
+import io.kestrel.model.Settlement;
 import io.kestrel.model.TopReport;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Verification;
@@ -21,6 +23,7 @@ import io.kestrel.model.ViewReport;
 import io.kestrel.model.Vouch;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.DeclinedWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.StoreGrpc;
@@ -39,7 +42,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operator can ask of a cluster. Each call blocks. Except for rules it is made once, to the first node that answers. It fails
+ * What an operator can ask of a cluster. Each call blocks. Except for rules and follow-ups it is made once, to the first node that answers. It fails
  * with an {@link UnavailableException} if trying again may help, and otherwise an {@link InvalidRequestException}. A client's calls are
  * served only within its history, like its appends. Those of a {@link NodeHandle} go to that node, whatever its history.
  */
@@ -121,7 +124,8 @@ public final class Admin {
     /**
      * Sets a rule, in place of any of the same name, and returns the position after which it holds. It is sent again until
      * the timeout, and if that passes it may still take effect, even after a later change. To settle that, use {@link
-     * #change}, with the key that the exception's message names.
+     * #change}, with the key that the exception's message names. A rule that would decline pending follow-ups is invalid, unless its
+     * change is {@linkplain RuleChange#forced forced}.
      */
     public Position setRule(Rule rule) {
         return change(RuleChange.set(rule));
@@ -151,7 +155,8 @@ public final class Admin {
     }
 
     /**
-     * One page of the tags whose history already breaks a rule, which need not be in force.
+     * One page of the tags whose history already breaks a rule, which need not be in force, and then of the pending
+     * follow-ups that it would decline.
      *
      * @param afterTag empty, or the previous page's {@code resumeAfter}
      */
@@ -161,6 +166,35 @@ public final class Admin {
                 .setAfter(afterTag)
                 .build();
         return RuleWire.fromWire(askUntilTimeout(AdminGrpc.getCheckRuleMethod(), request));
+    }
+
+    /** One page of the follow-ups that rules have declined, and that have been neither retried nor dismissed. */
+    public DeclinedFollowUps declinedFollowUps(Position after) {
+        var request = AdminWire.ListDeclinedFollowUpsRequest.newBuilder()
+                .setAfter(after.value())
+                .build();
+        return DeclinedWire.fromWire(askUntilTimeout(AdminGrpc.getListDeclinedFollowUpsMethod(), request));
+    }
+
+    /**
+     * Judges a declined follow-up anew. It commits at most once, so this is safe to repeat.
+     *
+     * @param force commits it although later events carry its tags
+     */
+    public Settlement retryFollowUp(Position position, boolean force) {
+        var request = AdminWire.RetryFollowUpRequest.newBuilder()
+                .setPosition(position.value())
+                .setForce(force)
+                .build();
+        return DeclinedWire.fromWire(askUntilTimeout(AdminGrpc.getRetryFollowUpMethod(), request));
+    }
+
+    /** Gives a declined follow-up up for good, unless a retry has committed it. It is safe to repeat. */
+    public Settlement dismissFollowUp(Position position) {
+        var request = AdminWire.DismissFollowUpRequest.newBuilder()
+                .setPosition(position.value())
+                .build();
+        return DeclinedWire.fromWire(askUntilTimeout(AdminGrpc.getDismissFollowUpMethod(), request));
     }
 
     /**
@@ -303,7 +337,9 @@ public final class Admin {
                     throw Failures.unavailable("an earlier attempt was not answered, and now: " + e.getMessage());
                 throw e;
             } catch (UnavailableException e) {
-                inDoubt |= sent.get() && method.equals(AdminGrpc.getChangeRuleMethod());
+                inDoubt |= sent.get()
+                        && method.equals(AdminGrpc.getChangeRuleMethod())
+                        && !String.valueOf(e.getMessage()).contains(RuleChange.STILL_CHECKING);
                 long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
                 if (!route.triesAgain() || deadlineNanos - System.nanoTime() <= pauseNanos) throw e;
                 LockSupport.parkNanos(pauseNanos);

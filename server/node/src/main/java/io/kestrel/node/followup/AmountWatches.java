@@ -2,9 +2,11 @@ package io.kestrel.node.followup;
 
 import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.model.Rule;
+import io.kestrel.model.RuleViolations.AtRisk;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Covers the moment between the check of the pending follow-ups against a new rule, and that rule's turn in the serial step. Each
@@ -14,10 +16,15 @@ public final class AmountWatches {
     /** Notices a follow-up that lacks an amount which its rule sums. */
     public final class Watch implements AutoCloseable {
         private final Rule rule;
-        private boolean sawOne;
+        private @Nullable AtRisk seen;
 
         private Watch(Rule rule) {
             this.rule = rule;
+        }
+
+        /** The first such. For the commit loop's thread. */
+        public @Nullable AtRisk seen() {
+            return seen;
         }
 
         @Override
@@ -39,23 +46,19 @@ public final class AmountWatches {
         return lastScheduled;
     }
 
-    /** For the commit loop's thread. False also for a watch of another epoch. */
-    public boolean isClear(Watch watch) {
-        return open.contains(watch) && !watch.sawOne;
+    /** False for a watch of another epoch, and for one that has been closed. */
+    public boolean isOpen(Watch watch) {
+        return open.contains(watch);
     }
 
     /** For the commit loop's thread. */
     void onScheduled(long position, byte[] bytes, int at, int length) {
         lastScheduled = position;
         for (Watch watch : open) {
-            if (watch.rule.sum() && !watch.sawOne) watch.sawOne = lacksAnAmount(watch.rule, bytes, at, length);
+            if (!watch.rule.sum() || watch.seen != null) continue;
+            byte[] events = FollowUpMessage.eventsAsAppend(bytes, at, length);
+            watch.seen = RuledChanges.of(watch.rule, FlatGroup.read(events, 0, events.length, true))
+                    .lackOfAmount(position);
         }
-    }
-
-    private static boolean lacksAnAmount(Rule rule, byte[] bytes, int at, int length) {
-        byte[] events = FollowUpMessage.eventsAsAppend(bytes, at, length);
-        return RuledChanges.of(rule, FlatGroup.read(events, 0, events.length, true))
-                        .tagWithoutAmount()
-                != null;
     }
 }

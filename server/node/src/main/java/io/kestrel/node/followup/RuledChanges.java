@@ -1,7 +1,9 @@
 package io.kestrel.node.followup;
 
 import io.kestrel.model.Int128;
+import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
+import io.kestrel.model.RuleViolations.AtRisk;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -30,5 +32,12 @@ public record RuledChanges(
         }
         byTag.values().removeIf(change -> change.signum() == 0);
         return new RuledChanges(byTag, null);
+    }
+
+    /** For the follow-up of this position. Null if it has every amount. */
+    public @Nullable AtRisk lackOfAmount(long position) {
+        return tagWithoutAmount == null
+                ? null
+                : new AtRisk(Position.of(position), "it has no amount for " + tagWithoutAmount);
     }
 }
