@@ -117,8 +117,8 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
     ) -> AsyncGenerator[StoredEvent, None]:
         """History and then live events, with no gap or duplicate, through any outage, until the client is closed.
 
-        `history` is the one that a stored `after` belongs to. If the cluster has a later one by now, the subscription
-        carries on only if it may, and the events up to `after` are the same there. Otherwise it raises `Invalid`.
+        `after` is a cursor, or a position of `history`. If the cluster has a later history by now, the subscription
+        carries on only if the events up to `after` are the same there. Otherwise it raises `Invalid`.
         """
         async with aclosing(self.deliveries(query, after=after, history=history, term=term)) as deliveries:
             async for delivery in deliveries:

@@ -15,6 +15,7 @@ import grpc
 
 from . import _wire
 from ._cluster import Cluster
+from ._cursors import cursor_of
 from ._steps import SUBSCRIBE, Budget, Call, Setback, Subscribe
 
 ChannelT = TypeVar("ChannelT")
@@ -59,7 +60,7 @@ class BaseClient(Generic[ChannelT]):
         *addresses: str,
         timeout: float = 10.0,
         # This makes a restore or an accepted loss show also if it happened while the application was down; that gain
-        # has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No journal
+        # has no figure. Off because a new application knows no id yet. Give it to stop after any loss. No journal
         # entry covers the option; journal/histories.md says why a history changes.
         history: UUID | str | None = None,
         # This is for nodes that have --tokens, which serve nobody without one. Off because nodes have none by default.
@@ -79,7 +80,7 @@ class BaseClient(Generic[ChannelT]):
             addresses: The `host:port` of one or more nodes. The client finds the rest. A list that names its
                 cluster, as `ID@host:port,host:port`, never leads to another.
             timeout: How many seconds a call may take, retries included, unless it has a timeout of its own.
-            history: The history to which stored positions belong. Otherwise the first heard is pinned.
+            history: The history to begin in. Otherwise the first heard is pinned.
             token: A token, or a quick function that gives the current one. It needs `tls`.
             tls: The PEM file of the only certificate authority to trust, or any credentials of gRPC.
             zone: Where this application runs, as the nodes' `--zone` names it. Voters there come first.
@@ -101,21 +102,25 @@ class BaseClient(Generic[ChannelT]):
 
     @property
     def history(self) -> UUID | None:
-        """The history that this client is pinned to, once a node has answered. A vouch changes it, so store it anew
-        with each position.
-        """
+        """The history that this client is pinned to, once a node has answered. A vouch changes it."""
         history = self._cluster.pin.history
         return None if history is None else UUID(history)
 
     @property
     def last_seen_term(self) -> int:
-        """Store it with a position and its history. It proves that a vouch has kept even the last commits."""
+        """Store it with a cursor. It proves that a vouch has kept even the last commits."""
         return self._cluster.pin.term
 
     @property
     def last_seen(self) -> int:
         """The furthest position that this client has written or seen. Another client can read `at_least` it."""
-        return self._cluster.pin.last_seen
+        seen = self._cluster.pin.last_seen
+        return self._cluster.pin.cursors.hand_out(seen)
+
+    @property
+    def last_seen_cursor(self) -> int:
+        """The same, for another process."""
+        return cursor_of(self.last_seen)
 
     def _budget(self, timeout: float | None) -> Budget:
         return Budget(self._timeout if timeout is None else timeout)

@@ -1,14 +1,14 @@
 """Appends and reads, each tried until it has a final answer or its time runs out."""
 
 import time
-from collections.abc import Sequence
-from dataclasses import replace
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 from uuid import UUID
 
 from . import _wire
 from ._cluster import Cluster
 from ._errors import Conflict, Declined, Invalid, KeyReused, Refused, Unknown
+from ._lineage import Lineage
 from ._model import Clause, Committed, Query, ReadResult
 from ._proto import store_pb2 as pb
 from ._steps import Budget, Setback, Steps, refusal
@@ -31,20 +31,18 @@ def settle(
     # Once an attempt may have reached the log, no refusal of a later one proves anything.
     in_doubt = False
     reason = "the call had no time left"
-    made_in = cluster.pin.history_of_a_call()
     named = None if given_in is None else str(UUID(str(given_in)))
-    positions = [clause.after or 0 for clause in given]
-    furthest = 0 if named else cluster.pin.furthest_stored(positions)
     while budget.left() and not cluster.closed:
         address = None
         try:
             address = yield from cluster.choose(budget)
             if not budget.left():
                 break
-            history = cluster.pin.admit_call(made_in, furthest)
-            if named:
-                cluster.pin.admit_reader(named, max(positions, default=0))
-            return (yield from _attempt(cluster, address, method, request, budget, history))
+            lineage = cluster.pin.admit_call()
+            if isinstance(request, pb.Append):
+                for sent, clause in zip(request.condition, given, strict=False):
+                    sent.after = lineage.position_of("after", clause.after or 0, named)
+            return (yield from _attempt(cluster, address, method, request, budget, lineage))
         except Setback as setback:
             in_doubt |= address is not None and not setback.refused
             reason = str(setback)
@@ -67,21 +65,22 @@ def settle(
 
 
 def _attempt(
-    cluster: Cluster, address: str, method: str, request: pb.Append | pb.Abandon, budget: Budget, history: str
+    cluster: Cluster, address: str, method: str, request: pb.Append | pb.Abandon, budget: Budget, lineage: Lineage
 ) -> Steps[Committed]:
+    history, cursors = lineage.history, lineage.cursors
     started = time.monotonic()
     result = pb.AppendResult.FromString((yield from cluster.call(address, method, request, budget, history)))
     match result.WhichOneof("answer"):
         case "committed":
             cluster.pin.see(result.committed.last, history, result.applied_term)
-            return replace(_wire.committed(result.committed), last=cluster.pin.hand_out(result.committed.last))
+            return _wire.committed(result.committed, cursors)
         case "conflict":
             broken = result.conflict.broken_clause
             cluster.pin.see(broken.position, history, result.applied_term)
-            raise Conflict(broken.clause, broken.position)
+            raise Conflict(broken.clause, cursors.hand_out(broken.position))
         case "declined":
             cluster.pin.see(result.declined.position, history, result.applied_term)
-            raise _wire.declined(result.declined)
+            raise _wire.declined(result.declined, cursors)
         case "invalid":
             invalid = _wire.invalid(result.invalid)
             yield from cluster.found_invalid(address, invalid, budget)
@@ -102,8 +101,8 @@ def abandon(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | Non
 
 
 def look_up(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | None]:
-    found = yield from _ask(cluster, "Store/LookUp", pb.LookUp(key=key), pb.KeyLookup, budget, furthest=0)
-    return _wire.committed(found.committed) if found.HasField("committed") else None
+    found = yield from _ask(cluster, "Store/LookUp", pb.LookUp(key=key), pb.KeyLookup, budget, cluster.pin.admit_call)
+    return _wire.committed(found.committed, cluster.pin.cursors) if found.HasField("committed") else None
 
 
 def read(
@@ -118,11 +117,23 @@ def read(
 ) -> Steps[ReadResult]:
     mode = pb.Selection.BACKWARDS if backwards else pb.Selection.FORWARDS
     selection = pb.Selection(query=_wire.query(query), after=after, before=before, mode=mode, limit=limit)
-    furthest = cluster.pin.furthest_stored([after, at_least or 0])
-    result = yield from select(cluster, [selection], at_least, budget, furthest)
-    matches = result.matches[0]
-    events = [_wire.stored(event) for event in matches.events]
-    return ReadResult(events, cluster.pin.hand_out(result.head), matches.truncated)
+    request = pb.Read(selections=[selection], at_least=at_least)
+
+    def admit() -> Lineage:
+        lineage = cluster.pin.admit_call()
+        request.selections[0].after = lineage.position_of("after", after or 0)
+        if before is not None:
+            request.selections[0].before = lineage.before(before)
+        if at_least is not None:
+            # A read that may lag still reaches all that this client has written or seen.
+            request.at_least = max(lineage.position_of("at_least", at_least), cluster.pin.last_seen)
+        return lineage
+
+    result = yield from _ask(cluster, "Store/Read", request, pb.ReadResult, budget, admit)
+    yield from _finish(cluster, request.selections, result, budget)
+    matches, cursors = result.matches[0], cluster.pin.cursors
+    events = [_wire.stored(event, cursors) for event in matches.events]
+    return ReadResult(events, cursors.hand_out(result.head), matches.truncated)
 
 
 def count(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
@@ -136,13 +147,16 @@ def sum_amounts(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
 
 
 def select(
-    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget, furthest: int = 0
+    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget
 ) -> Steps[pb.ReadResult]:
-    """Reads each selection whole, as of one head. A node cuts an answer short at a few megabytes.
+    """Reads each selection whole, as of one head. Their positions are ones that the client has seen for itself."""
+    result = yield from _read(cluster, selections, at_least, budget)
+    yield from _finish(cluster, selections, result, budget)
+    return result
 
-    `furthest` is that of the positions that a caller gave, and that the client has not seen for itself.
-    """
-    result = yield from _read(cluster, selections, at_least, budget, furthest)
+
+def _finish(cluster: Cluster, selections: Sequence[pb.Selection], result: pb.ReadResult, budget: Budget) -> Steps[None]:
+    """A node cuts an answer short at a few megabytes."""
     for selection, matches in zip(selections, result.matches, strict=True):
         while matches.truncated and not (selection.HasField("limit") and len(matches.events) >= selection.limit):
             # The log up to the head never changes, so any node that has reached it can give the rest.
@@ -156,7 +170,6 @@ def select(
             page = (yield from _read(cluster, [rest], result.head, budget)).matches[0]
             matches.events.extend(page.events)
             matches.truncated = page.truncated
-    return result
 
 
 def before(selection: pb.Selection, position: int) -> pb.Selection:
@@ -168,17 +181,17 @@ def before(selection: pb.Selection, position: int) -> pb.Selection:
 
 
 def _read(
-    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget, furthest: int = 0
+    cluster: Cluster, selections: Sequence[pb.Selection], at_least: int | None, budget: Budget
 ) -> Steps[pb.ReadResult]:
     # A read that may lag still reaches all that this client has written or seen.
     wanted = None if at_least is None else max(at_least, cluster.pin.last_seen)
     request = pb.Read(selections=selections, at_least=wanted)
-    return (yield from _ask(cluster, "Store/Read", request, pb.ReadResult, budget, furthest))
+    return (yield from _ask(cluster, "Store/Read", request, pb.ReadResult, budget, cluster.pin.admit_call))
 
 
 def head(cluster: Cluster, budget: Budget) -> Steps[int]:
     """A fresh one, for a subscription, which may carry on where other calls may not."""
-    return (yield from _ask(cluster, "Store/Read", pb.Read(), pb.ReadResult, budget, furthest=None)).head
+    return (yield from _ask(cluster, "Store/Read", pb.Read(), pb.ReadResult, budget, lambda: cluster.pin.lineage)).head
 
 
 def _ask(
@@ -187,16 +200,15 @@ def _ask(
     request: pb.Read | pb.LookUp,
     answer: type[AnswerT],
     budget: Budget,
-    furthest: int | None,
+    admit: Callable[[], Lineage],
 ) -> Steps[AnswerT]:
-    """`furthest` is that of the caller's positions in the request, or None if no caller has made it."""
+    """`admit` is asked before each attempt, and puts the caller's positions into the request."""
     reason = "the call had no time left"
     pin = cluster.pin
-    made_in = pin.history_of_a_call()
     while budget.left() and not cluster.closed:
         try:
             address = yield from cluster.choose(budget)
-            history = pin.admit_reader(None, 0) if furthest is None else pin.admit_call(made_in, furthest)
+            history = admit().history
             found = answer.FromString((yield from cluster.call(address, method, request, budget, history)))
             pin.see(found.head, history, found.applied_term)
             return found

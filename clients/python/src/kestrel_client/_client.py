@@ -53,7 +53,7 @@ class Client(BaseClient[grpc.Channel]):
         """Appends all of the events or none, at most once for the key. Without a key it makes one.
 
         Raises `Conflict` if the condition does not hold, and `Declined` if a limit or a rule would be broken, or if
-        its timestamp would be later than `not_after`. `history` is that of the positions in the condition.
+        its timestamp would be later than `not_after`. With `history`, a plain `after` is a position of that.
         """
         clauses = list(condition)
         request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
@@ -124,8 +124,8 @@ class Client(BaseClient[grpc.Channel]):
     ) -> Generator[StoredEvent, None, None]:
         """History and then live events, with no gap or duplicate, through any outage, until the client is closed.
 
-        `history` is the one that a stored `after` belongs to. If the cluster has a later one by now, the subscription
-        carries on only if it may, and the events up to `after` are the same there. Otherwise it raises `Invalid`.
+        `after` is a cursor, or a position of `history`. If the cluster has a later history by now, the subscription
+        carries on only if the events up to `after` are the same there. Otherwise it raises `Invalid`.
         """
         with closing(self.deliveries(query, after=after, history=history, term=term)) as deliveries:
             for delivery in deliveries:

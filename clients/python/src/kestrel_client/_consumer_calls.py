@@ -9,6 +9,7 @@ from google.protobuf import message as protobuf
 
 from . import _wire
 from ._cluster import Cluster
+from ._cursors import Cursors, cursor_of
 from ._errors import Refused
 from ._model import Query, Receipt, StoredEvent, new_key
 from ._proto import consumers_pb2 as pb
@@ -30,6 +31,11 @@ class Message:
         """Of its first event. After a restore another event may have it, so it is no idempotency key."""
         return self.events[0].position
 
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
+
 
 @dataclass(frozen=True)
 class Received:
@@ -50,6 +56,11 @@ class ConsumerStatus:
     lag_seconds: float
     parked: int
 
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
+
 
 @dataclass(frozen=True)
 class ParkedMessage:
@@ -59,6 +70,11 @@ class ParkedMessage:
     last: int
     attempts: int
     error: str
+
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
 
 
 class ConsumerCalls:
@@ -86,14 +102,17 @@ class ConsumerCalls:
             strict=strict,
             key=new_key(),
         )
-        yield from self._ask("Put", request, pb.ConsumerChanged, after=after)
+        yield from self._ask_at("Put", request, pb.ConsumerChanged, after=after)
 
     def delete(self, name: str) -> Steps[None]:
         yield from self._ask("Delete", pb.DeleteConsumerRequest(consumer=name, key=new_key()), pb.ConsumerChanged)
 
     def statuses(self) -> Steps[list[ConsumerStatus]]:
-        found = (yield from self._ask("List", pb.ListConsumersRequest(), pb.ConsumerList)).consumers
-        return [ConsumerStatus(s.consumer.name, s.position, s.lag_events, s.lag_millis / 1000, s.parked) for s in found]
+        found, cursors = yield from self._ask_at("List", pb.ListConsumersRequest(), pb.ConsumerList)
+        return [
+            ConsumerStatus(s.consumer.name, cursors.hand_out(s.position), s.lag_events, s.lag_millis / 1000, s.parked)
+            for s in found.consumers
+        ]
 
     def receive_and_confirm(self, name: str, most: int, wait: float) -> Steps[list[Message]]:
         budget = Budget(self._timeout + wait)
@@ -121,9 +140,10 @@ class ConsumerCalls:
         request = pb.ReceiveRequest(
             consumer=name, max=most, wait_millis=round(wait * 1000), confirms=True, worker=self._worker
         )
-        found = yield from self._ask("Receive", request, pb.Messages, wait)
+        found, cursors = yield from self._ask_at("Receive", request, pb.Messages, wait)
         messages = [
-            Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e) for e in m.events]) for m in found.messages
+            Message(Receipt(name, m.receipt), m.attempt, [_wire.stored(e, cursors) for e in m.events])
+            for m in found.messages
         ]
         return Received(messages, found.order_by, found.ack_within_millis / 1000)
 
@@ -142,24 +162,36 @@ class ConsumerCalls:
         return [Receipt(name, token) for token in (yield from self._ask("Nack", request, pb.Settled)).stale]
 
     def parked(self, name: str, after: int) -> Steps[list[ParkedMessage]]:
-        found = yield from self._ask("ListParked", pb.ListParkedRequest(consumer=name, after=after), pb.ParkedList)
-        return [ParkedMessage(p.position, p.last, p.attempts, p.error) for p in found.parked]
+        request = pb.ListParkedRequest(consumer=name, after=after)
+        found, cursors = yield from self._ask_at("ListParked", request, pb.ParkedList, after=after)
+        return [
+            ParkedMessage(cursors.hand_out(p.position), cursors.hand_out(p.last), p.attempts, p.error)
+            for p in found.parked
+        ]
 
     def unpark(self, method: str, name: str, position: int | None) -> Steps[int]:
         request = pb.UnparkRequest(consumer=name, position=position, key=new_key())
-        return (yield from self._ask(method, request, pb.Unparked)).messages
+        found, _ = yield from self._ask_at(method, request, pb.Unparked, position=position)
+        return found.messages
 
-    def _ask(
-        self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0, after: int = 0
-    ) -> Steps[AnswerT]:
+    def _ask(self, method: str, request: protobuf.Message, answer: type[AnswerT]) -> Steps[AnswerT]:
+        return (yield from self._ask_at(method, request, answer))[0]
+
+    def _ask_at(
+        self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0, **given: int | None
+    ) -> Steps[tuple[AnswerT, Cursors]]:
+        """For a call with positions. `given` has the caller's, by their fields in the request."""
         cluster = self._cluster
         budget = Budget(self._timeout + wait, patience=1 + wait)
         reason = "the call had no time left"
-        made_in = cluster.pin.history_of_a_call()
         while budget.left() and not cluster.closed:
             try:
                 address = yield from cluster.choose(budget)
-                history = cluster.pin.admit_call(made_in, cluster.pin.furthest_stored([after]))
+                lineage = cluster.pin.admit_call()
+                history = lineage.history
+                for field, number in given.items():
+                    if number:
+                        setattr(request, field, lineage.position_of(field, number))
                 reply = yield from cluster.call(address, f"Consumers/{method}", request, budget, history)
             except Setback as setback:
                 reason = str(setback)
@@ -167,7 +199,7 @@ class ConsumerCalls:
                 continue
             found = answer.FromString(reply)
             cluster.pin.see(_furthest_in(found), history, found.applied_term if isinstance(found, pb.Messages) else 0)
-            return found
+            return found, lineage.cursors
         raise Refused("the client is closed" if cluster.closed else reason)
 
 

@@ -41,7 +41,7 @@ def decide(
             found = yield from _calls.select(cluster, [fact._selection for fact in facts], None, budget)
         condition = [pb.Clause(query=fact._selection.query, after=found.head) for fact in facts]
         try:
-            values = Facts(dict(zip(facts, found.matches, strict=True)))
+            values = Facts(dict(zip(facts, found.matches, strict=True)), cluster.pin.cursors)
             events = _wire.listed(logic(values))
             bounds = limits(values) if callable(limits) else limits
             later = follow_up(values) if callable(follow_up) else follow_up
@@ -113,13 +113,13 @@ def _committed_by_this_decision(
         if invalid.kind != "FORBIDDEN":
             raise
         found = list((yield from _calls.select(cluster, then, earlier.last, budget)).matches)
-    values = Facts(dict(zip(facts, found, strict=True)))
+    values = Facts(dict(zip(facts, found, strict=True)), cluster.pin.cursors)
     try:
         events = _wire.listed(logic(values))
     except Rejected:
         return False
     if committed is not None:
-        return [_content(e) for e in events] == [_content(_wire.stored(e).event) for e in committed.events]
+        return [_content(e) for e in events] == [_content(_wire.event(e)) for e in committed.events]
 
     # The token reads only some types. The store compares a resend with its key's events, and one so late cannot commit.
     later = follow_up(values) if callable(follow_up) else follow_up

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from datetime import datetime
 
+from ._cursors import cursor_of
+
 
 class KestrelError(Exception):
     """The base of this package's exceptions."""
@@ -14,6 +16,11 @@ class Conflict(KestrelError):
 
     clause: int
     position: int
+
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
 
     def __str__(self) -> str:
         return f"the event at position {self.position} breaks clause {self.clause} of the condition"
@@ -38,6 +45,11 @@ class Declined(KestrelError):
     missing_amount: bool = False
     not_after: datetime | None = None
     stale_receipt: bool = False
+
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
 
     def __str__(self) -> str:
         if self.stale_receipt:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeAlias, TypeVar
 
 from . import _wire
+from ._cursors import UNFORKED, Cursors
 from ._model import Event, Limit, Newest, Query
 from ._proto import store_pb2 as pb
 
@@ -22,7 +23,7 @@ class Fact(Generic[T]):
     """
 
     _selection: pb.Selection
-    _meaning: Callable[[pb.Matches], T]
+    _meaning: Callable[[pb.Matches, Cursors], T]
 
     @staticmethod
     def exists(query: Query) -> Fact[bool]:
@@ -37,39 +38,40 @@ class Fact(Generic[T]):
     @staticmethod
     def count(query: Query) -> Fact[int]:
         """How many events match. It reads none of them."""
-        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.COUNT), lambda found: found.count)
+        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.COUNT), lambda found, _: found.count)
 
     @staticmethod
     def sum(query: Query) -> Fact[int]:
         """The sum of the amounts that the matches give the query's one tag. It reads none of them."""
-        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.SUM), lambda found: int(found.sum or 0))
+        return Fact(pb.Selection(query=_wire.query(query), mode=pb.Selection.SUM), lambda found, _: int(found.sum or 0))
 
     @staticmethod
     def latest(query: Query) -> Fact[Event | None]:
         """The newest matching event. It costs the same however long the history is."""
         newest = pb.Selection(query=_wire.query(query), mode=pb.Selection.BACKWARDS, limit=1)
-        return Fact(newest, lambda found: _wire.stored(found.events[0]).event if found.events else None)
+        return Fact(newest, lambda found, _: _wire.event(found.events[0]) if found.events else None)
 
     @staticmethod
     def events(query: Query) -> Fact[list[Event]]:
         """Every matching event, oldest first."""
-        return Fact(pb.Selection(query=_wire.query(query)), lambda found: [_wire.stored(e).event for e in found.events])
+        return Fact(pb.Selection(query=_wire.query(query)), lambda found, _: [_wire.event(e) for e in found.events])
 
     def map(self, conversion: Callable[[T], U]) -> Fact[U]:
         """The same fact in another form, such as state folded from its events."""
-        return Fact(self._selection, lambda found: conversion(self._meaning(found)))
+        return Fact(self._selection, lambda found, cursors: conversion(self._meaning(found, cursors)))
 
 
 class Facts:
     """The values of a decision's facts, all as of one position: `facts[sold]`."""
 
-    def __init__(self, found: Mapping[Fact[Any], pb.Matches]) -> None:
+    def __init__(self, found: Mapping[Fact[Any], pb.Matches], cursors: Cursors = UNFORKED) -> None:
         self._found = found
+        self._cursors = cursors
 
     def __getitem__(self, fact: Fact[T]) -> T:
         if fact not in self._found:
             raise KeyError("this fact is not among those given to decide")
-        return fact._meaning(self._found[fact])
+        return fact._meaning(self._found[fact], self._cursors)
 
 
 Logic: TypeAlias = Callable[[Facts], Event | Iterable[Event]]

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from uuid import UUID
 
+from ._cursors import cursor_of
+
 
 @dataclass(frozen=True)
 class Receipt:
@@ -119,6 +121,11 @@ class StoredEvent:
     last_of_append: bool = field(default=True, compare=False)
     writer: str = field(default="", compare=False)
 
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
+
 
 @dataclass(frozen=True)
 class Newest:
@@ -126,6 +133,11 @@ class Newest:
 
     position: int
     type: str
+
+    @property
+    def cursor(self) -> int:
+        """Of `position`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.position)
 
 
 @dataclass(frozen=True, init=False)
@@ -162,7 +174,7 @@ class Query:
 
 @dataclass(frozen=True)
 class Clause:
-    """Holds when at most `tolerate` events that match `query` lie after position `after`."""
+    """Holds when at most `tolerate` matches of `query` lie after `after`: a cursor, or a position as it came."""
 
     query: Query
     after: int = 0
@@ -212,6 +224,11 @@ class Committed:
     last: int
     duplicate: bool = False
 
+    @property
+    def cursor(self) -> int:
+        """Of `last`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.last)
+
 
 @dataclass(frozen=True)
 class ReadResult:
@@ -221,6 +238,11 @@ class ReadResult:
     head: int
     truncated: bool
 
+    @property
+    def cursor(self) -> int:
+        """Of `head`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.head)
+
 
 @dataclass(frozen=True)
 class Delivery:
@@ -228,3 +250,8 @@ class Delivery:
 
     events: list[StoredEvent]
     through: int
+
+    @property
+    def cursor(self) -> int:
+        """Of `through`. Store this number, since no restore or vouch gives it to another event."""
+        return cursor_of(self.through)

@@ -8,6 +8,7 @@ from uuid import UUID
 
 from . import _calls, _wire
 from ._cluster import Cluster
+from ._cursors import LEAST_BASE, Position
 from ._errors import Invalid, Refused
 from ._model import Delivery, Query
 from ._proto import store_pb2 as pb
@@ -27,8 +28,10 @@ _LOG = logging.getLogger("kestrel_client")
 class Subscription:
     def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None, term: int = 0) -> None:
         self._cluster = cluster
-        # The one that `_through` belongs to. None stands for the first that the client pins.
-        self._history = cluster.pin.history_of(after) if history is None else str(UUID(str(history)))
+        # The one that `_through` belongs to.
+        self._history = "" if history is None else str(UUID(str(history)))
+        # A cursor, or a position that was handed out. Until the subscription has advanced, it is converted anew.
+        self._given = after if history is None or isinstance(after, Position) or after >= LEAST_BASE else None
         self._query = _wire.query(query)
         self._start = after
         self._through = after
@@ -89,13 +92,22 @@ class Subscription:
         budget = Budget(math.inf, patience=self._patience)
         home = yield from self._cluster.choose(budget)
         self._address = yield from self._cluster.for_subscription(home, budget)
-        yield from self._cross_a_vouch()
-        self._history = self._cluster.pin.admit_reader(self._history, self._through, self._term)
+        if self._given is None:
+            yield from self._cross_a_vouch()
+        self._admit()
         yield from self._require_position_in_log()
         self._metadata = self._cluster.metadata(self._history)
         request = pb.SubscribeRequest(query=self._query, after=self._through)
         self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
+
+    def _admit(self) -> None:
+        lineage = self._cluster.pin.lineage
+        if self._given is None:
+            lineage.require_kept(self._history, self._through, self._term)
+        else:
+            self._start = self._through = lineage.position_of("after", self._given, term=self._term)
+        self._history = lineage.history
 
     def _cross_a_vouch(self) -> Steps[None]:
         """No disk can prove that the base's last events are those that committed.
@@ -107,7 +119,7 @@ class Subscription:
             return
         if last is None and pin.is_unproved(self._history, self._start):
             return
-        pinned = pin.history
+        pinned = pin.lineage.history
         after = self._start if last is None else last.position - 1
         latest = pb.Selection(
             query=self._query, after=after, before=self._through + 1, mode=pb.Selection.BACKWARDS, limit=1
@@ -133,23 +145,24 @@ class Subscription:
             head = yield from _calls.head(self._cluster, Budget(self._patience))
         except Refused as refused:
             raise Setback(str(refused)) from refused
-        self._history = self._cluster.pin.admit_reader(self._history, self._through, self._term)
+        self._admit()
         if self._through > head:
             message = f"is {self._through}, but the log ends at {head}, so the events between would be skipped"
             raise Invalid("BEYOND_HEAD", "after", message)
 
     def _receive(self) -> Steps[Delivery]:
         message = pb.Delivery.FromString((yield Receive(self._stream, self._patience)))
-        self._cluster.pin.see(message.through, self._history or "", message.applied_term)
+        self._cluster.pin.see(message.through, self._history, message.applied_term)
         if message.events:
             self._last = message.events[-1]
         if message.through > self._through:
-            self._through, self._term = message.through, self._cluster.pin.term
+            self._through, self._term, self._given = message.through, self._cluster.pin.term, None
             self._patience = _PATIENCE_SECONDS
             self._note_progress()
         elif not message.history:
             yield from self._check_that_the_log_is_idle()
-        return Delivery([_wire.stored(event) for event in message.events], self._through)
+        cursors = self._cluster.pin.cursors
+        return Delivery([_wire.stored(event, cursors) for event in message.events], cursors.hand_out(self._through))
 
     def _note_progress(self) -> None:
         self._waiting_since = time.monotonic()

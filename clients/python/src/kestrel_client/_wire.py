@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 
 from . import _traces
+from ._cursors import Cursors
 from ._errors import Declined, Invalid, KeyReused
 from ._model import Clause, Committed, Event, FollowUp, Limit, Newest, Query, Receipt, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
@@ -77,26 +78,31 @@ def listed(events: Event | Iterable[Event]) -> list[Event]:
     return [events] if isinstance(events, Event) else list(events)
 
 
-def stored(stored: pb.StoredEvent) -> StoredEvent:
+def event(stored: pb.StoredEvent) -> Event:
     e = stored.event
-    event = Event(e.type, e.tags, e.data, id=e.id or None, metadata=e.metadata, amounts=e.amounts or None)
+    return Event(e.type, e.tags, e.data, id=e.id or None, metadata=e.metadata, amounts=e.amounts or None)
+
+
+def stored(stored: pb.StoredEvent, cursors: Cursors) -> StoredEvent:
     timestamp = _EPOCH + timedelta(milliseconds=stored.timestamp_millis)
-    return StoredEvent(stored.position, timestamp, event, not stored.append_continues, stored.writer)
+    position = cursors.hand_out(stored.position)
+    return StoredEvent(position, timestamp, event(stored), not stored.append_continues, stored.writer)
 
 
-def newest(found: pb.Matches) -> Newest | None:
-    return Newest(found.newest.position, found.newest.type) if found.HasField("newest") else None
+def newest(found: pb.Matches, cursors: Cursors) -> Newest | None:
+    return Newest(cursors.hand_out(found.newest.position), found.newest.type) if found.HasField("newest") else None
 
 
-def committed(answer: pb.Committed) -> Committed:
-    return Committed(answer.first, answer.last, answer.duplicate)
+def committed(answer: pb.Committed, cursors: Cursors) -> Committed:
+    return Committed(cursors.hand_out(answer.first), cursors.hand_out(answer.last), answer.duplicate)
 
 
-def declined(answer: pb.Declined) -> Declined:
+def declined(answer: pb.Declined, cursors: Cursors) -> Declined:
     limit = answer.limit if answer.HasField("limit") else None
     rule = answer.rule if answer.HasField("rule") else None
     at_most = None if answer.at_most == _UNBOUNDED else answer.at_most
-    why = Declined(limit, rule, answer.tag, answer.balance, at_most, answer.position, answer.duplicate)
+    position = cursors.hand_out(answer.position)
+    why = Declined(limit, rule, answer.tag, answer.balance, at_most, position, answer.duplicate)
     why.missing_amount = answer.missing_amount
     why.stale_receipt = answer.HasField("stale_receipt")
     if answer.HasField("past_deadline"):

@@ -26,7 +26,7 @@ from google.protobuf import struct_pb2 as google_dot_protobuf_dot_struct__pb2
 from . import store_pb2 as kestrel_dot_v1_dot_store__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16kestrel/v1/admin.proto\x12\nkestrel.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x16kestrel/v1/store.proto\"\x15\n\x13\x43onfirmClockRequest\"\x0c\n\nTopRequest\"\xb0\x02\n\tTopReport\x12+\n\x06tokens\x18\x01 \x03(\x0b\x32\x1b.kestrel.v1.TopReport.Token\x12\'\n\x04tags\x18\x02 \x03(\x0b\x32\x19.kestrel.v1.TopReport.Tag\x12\r\n\x05nodes\x18\x03 \x03(\t\x12\x0e\n\x06silent\x18\x04 \x03(\t\x1a\x65\n\x05Token\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1a\n\x12\x61ppends_per_second\x18\x02 \x01(\x04\x12\x18\n\x10\x62ytes_per_second\x18\x03 \x01(\x04\x12\x18\n\x10reads_per_second\x18\x04 \x01(\x04\x1aG\n\x03Tag\x12\x0b\n\x03tag\x18\x01 \x01(\t\x12\x19\n\x11\x65vents_per_second\x18\x02 \x01(\x04\x12\x18\n\x10reads_per_second\x18\x03 \x01(\x04\"\x0f\n\rStatusRequest\"\xdc\x02\n\nNodeStatus\x12\x0c\n\x04node\x18\x01 \x01(\t\x12)\n\x04role\x18\x02 \x01(\x0e\x32\x1b.kestrel.v1.NodeStatus.Role\x12\r\n\x05ready\x18\x03 \x01(\x08\x12\x0e\n\x06leader\x18\x04 \x01(\t\x12\x0c\n\x04head\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x0f\n\x07history\x18\x07 \x01(\t\x12\x13\n\x0bwaiting_for\x18\x08 \x01(\t\x12#\n\x07members\x18\t \x03(\x0b\x32\x12.kestrel.v1.Member\x12(\n\x07\x64\x65tails\x18\n \x01(\x0b\x32\x17.google.protobuf.Struct\x12\'\n\tancestors\x18\x0b \x03(\x0b\x32\x14.kestrel.v1.Ancestor\"<\n\x04Role\x12\x0c\n\x08\x46OLLOWER\x10\x00\x12\n\n\x06LEADER\x10\x01\x12\r\n\tCANDIDATE\x10\x02\x12\x0b\n\x07REPLICA\x10\x03\"\xd1\x03\n\x08\x41ncestor\x12\x0f\n\x07history\x18\x01 \x01(\t\x12)\n\x05\x63\x61use\x18\x02 \x01(\x0e\x32\x1a.kestrel.v1.Ancestor.Cause\x12,\n\x04\x66ork\x18\x03 \x01(\x0b\x32\x1e.kestrel.v1.Ancestor.ForkPoint\x12\x16\n\x0eshared_through\x18\x04 \x01(\x04\x12\x31\n\tfollowers\x18\x05 \x01(\x0e\x32\x1e.kestrel.v1.Ancestor.Followers\x12\x14\n\x0csame_cluster\x18\x06 \x01(\x08\x12+\n\x05terms\x18\x07 \x03(\x0b\x32\x1c.kestrel.v1.Ancestor.TermEnd\x1a:\n\tForkPoint\x12\r\n\x05\x65ntry\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\x1a)\n\x07TermEnd\x12\x0c\n\x04term\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\"2\n\x05\x43\x61use\x12\x0b\n\x07RESTORE\x10\x00\x12\t\n\x05VOUCH\x10\x01\x12\x11\n\rACCEPTED_LOSS\x10\x02\"2\n\tFollowers\x12\n\n\x06NOBODY\x10\x00\x12\x0b\n\x07READERS\x10\x01\x12\x0c\n\x08\x45VERYONE\x10\x02\"s\n\x06Member\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\x12\x14\n\x0cgrpc_address\x18\x03 \x01(\t\x12\x14\n\x0chttp_address\x18\x04 \x01(\t\x12\r\n\x05voter\x18\x05 \x01(\x08\x12\x0c\n\x04zone\x18\x06 \x01(\t\"\r\n\x0bInitRequest\"\x1a\n\x07\x46ounded\x12\x0f\n\x07history\x18\x01 \x01(\t\"3\n\x0f\x41\x64\x64VoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\"I\n\x13ReplaceVoterRequest\x12\x10\n\x08replaced\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\x14\n\x0cpeer_address\x18\x03 \x01(\t\" \n\x12RemoveVoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\"#\n\x15TransferLeaderRequest\x12\n\n\x02id\x18\x01 \x01(\t\"E\n\x0cVouchRequest\x12\x13\n\x0b\x61\x63\x63\x65pt_loss\x18\x01 \x01(\x08\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\x12\x13\n\x0bparent_dead\x18\x03 \x01(\x08\"\x0f\n\rVerifyRequest\"\x80\x01\n\x0cVerification\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0c\n\x04head\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\x12\x0e\n\x06\x61greed\x18\x04 \x01(\x08\x12\x12\n\nbytes_read\x18\x05 \x01(\x04\x12\x10\n\x08repaired\x18\x06 \x03(\t\x12\x10\n\x08problems\x18\x07 \x03(\t\"E\n\x0e\x42\x61tchesRequest\x12\x0f\n\x07history\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x03 \x01(\x0c\x12\r\n\x05\x66resh\x18\x04 \x01(\x08J\x04\x08\x02\x10\x03\"@\n\tBatchPage\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\x12\x11\n\thead_hash\x18\x02 \x01(\t\x12\x0f\n\x07lineage\x18\x03 \x01(\x0c\"V\n\nRuleChange\x12\x1f\n\x03set\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.RuleH\x00\x12\x10\n\x06remove\x18\x02 \x01(\tH\x00\x12\x0b\n\x03key\x18\x03 \x01(\tB\x08\n\x06\x63hange\"\x1f\n\x0bRuleChanged\x12\x10\n\x08position\x18\x01 \x01(\x04\"A\n\x10\x43heckRuleRequest\x12\x1e\n\x04rule\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.Rule\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\t\"\xd7\x01\n\x0eRuleViolations\x12\x0c\n\x04head\x18\x01 \x01(\x04\x12\x38\n\nviolations\x18\x02 \x03(\x0b\x32$.kestrel.v1.RuleViolations.Violation\x12\x0f\n\x07\x63hecked\x18\x03 \x01(\x04\x12\x14\n\x0cresume_after\x18\x04 \x01(\t\x1aV\n\tViolation\x12\x0b\n\x03tag\x18\x01 \x01(\t\x12\x0f\n\x07\x62\x61lance\x18\x02 \x01(\x12\x12\x17\n\x0fmissing_amounts\x18\x03 \x01(\x04\x12\x12\n\nmissing_at\x18\x04 \x03(\x04\"\x06\n\x04\x44one2\xb1\x06\n\x05\x41\x64min\x12;\n\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x16.kestrel.v1.NodeStatus\x12\x34\n\x03Top\x12\x16.kestrel.v1.TopRequest\x1a\x15.kestrel.v1.TopReport\x12\x34\n\x04Init\x12\x17.kestrel.v1.InitRequest\x1a\x13.kestrel.v1.Founded\x12\x39\n\x08\x41\x64\x64Voter\x12\x1b.kestrel.v1.AddVoterRequest\x1a\x10.kestrel.v1.Done\x12\x41\n\x0cReplaceVoter\x12\x1f.kestrel.v1.ReplaceVoterRequest\x1a\x10.kestrel.v1.Done\x12?\n\x0bRemoveVoter\x12\x1e.kestrel.v1.RemoveVoterRequest\x1a\x10.kestrel.v1.Done\x12\x45\n\x0eTransferLeader\x12!.kestrel.v1.TransferLeaderRequest\x1a\x10.kestrel.v1.Done\x12\x41\n\x0c\x43onfirmClock\x12\x1f.kestrel.v1.ConfirmClockRequest\x1a\x10.kestrel.v1.Done\x12\x33\n\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x10.kestrel.v1.Done\x12=\n\x06Verify\x12\x19.kestrel.v1.VerifyRequest\x1a\x18.kestrel.v1.Verification\x12<\n\x07\x42\x61tches\x12\x1a.kestrel.v1.BatchesRequest\x1a\x15.kestrel.v1.BatchPage\x12=\n\nChangeRule\x12\x16.kestrel.v1.RuleChange\x1a\x17.kestrel.v1.RuleChanged\x12\x45\n\tCheckRule\x12\x1c.kestrel.v1.CheckRuleRequest\x1a\x1a.kestrel.v1.RuleViolationsB \n\x13io.kestrel.protocolB\tAdminWireb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16kestrel/v1/admin.proto\x12\nkestrel.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x16kestrel/v1/store.proto\"\x15\n\x13\x43onfirmClockRequest\"\x0c\n\nTopRequest\"\xb0\x02\n\tTopReport\x12+\n\x06tokens\x18\x01 \x03(\x0b\x32\x1b.kestrel.v1.TopReport.Token\x12\'\n\x04tags\x18\x02 \x03(\x0b\x32\x19.kestrel.v1.TopReport.Tag\x12\r\n\x05nodes\x18\x03 \x03(\t\x12\x0e\n\x06silent\x18\x04 \x03(\t\x1a\x65\n\x05Token\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1a\n\x12\x61ppends_per_second\x18\x02 \x01(\x04\x12\x18\n\x10\x62ytes_per_second\x18\x03 \x01(\x04\x12\x18\n\x10reads_per_second\x18\x04 \x01(\x04\x1aG\n\x03Tag\x12\x0b\n\x03tag\x18\x01 \x01(\t\x12\x19\n\x11\x65vents_per_second\x18\x02 \x01(\x04\x12\x18\n\x10reads_per_second\x18\x03 \x01(\x04\"\x0f\n\rStatusRequest\"\xdc\x02\n\nNodeStatus\x12\x0c\n\x04node\x18\x01 \x01(\t\x12)\n\x04role\x18\x02 \x01(\x0e\x32\x1b.kestrel.v1.NodeStatus.Role\x12\r\n\x05ready\x18\x03 \x01(\x08\x12\x0e\n\x06leader\x18\x04 \x01(\t\x12\x0c\n\x04head\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x0f\n\x07history\x18\x07 \x01(\t\x12\x13\n\x0bwaiting_for\x18\x08 \x01(\t\x12#\n\x07members\x18\t \x03(\x0b\x32\x12.kestrel.v1.Member\x12(\n\x07\x64\x65tails\x18\n \x01(\x0b\x32\x17.google.protobuf.Struct\x12\'\n\tancestors\x18\x0b \x03(\x0b\x32\x14.kestrel.v1.Ancestor\"<\n\x04Role\x12\x0c\n\x08\x46OLLOWER\x10\x00\x12\n\n\x06LEADER\x10\x01\x12\r\n\tCANDIDATE\x10\x02\x12\x0b\n\x07REPLICA\x10\x03\"\xe4\x03\n\x08\x41ncestor\x12\x0f\n\x07history\x18\x01 \x01(\t\x12)\n\x05\x63\x61use\x18\x02 \x01(\x0e\x32\x1a.kestrel.v1.Ancestor.Cause\x12,\n\x04\x66ork\x18\x03 \x01(\x0b\x32\x1e.kestrel.v1.Ancestor.ForkPoint\x12\x16\n\x0eshared_through\x18\x04 \x01(\x04\x12\x31\n\tfollowers\x18\x05 \x01(\x0e\x32\x1e.kestrel.v1.Ancestor.Followers\x12\x14\n\x0csame_cluster\x18\x06 \x01(\x08\x12+\n\x05terms\x18\x07 \x03(\x0b\x32\x1c.kestrel.v1.Ancestor.TermEnd\x12\x11\n\tforgotten\x18\x08 \x01(\x08\x1a:\n\tForkPoint\x12\r\n\x05\x65ntry\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\x1a)\n\x07TermEnd\x12\x0c\n\x04term\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\"2\n\x05\x43\x61use\x12\x0b\n\x07RESTORE\x10\x00\x12\t\n\x05VOUCH\x10\x01\x12\x11\n\rACCEPTED_LOSS\x10\x02\"2\n\tFollowers\x12\n\n\x06NOBODY\x10\x00\x12\x0b\n\x07READERS\x10\x01\x12\x0c\n\x08\x45VERYONE\x10\x02\"s\n\x06Member\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\x12\x14\n\x0cgrpc_address\x18\x03 \x01(\t\x12\x14\n\x0chttp_address\x18\x04 \x01(\t\x12\r\n\x05voter\x18\x05 \x01(\x08\x12\x0c\n\x04zone\x18\x06 \x01(\t\"\r\n\x0bInitRequest\"\x1a\n\x07\x46ounded\x12\x0f\n\x07history\x18\x01 \x01(\t\"3\n\x0f\x41\x64\x64VoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x14\n\x0cpeer_address\x18\x02 \x01(\t\"I\n\x13ReplaceVoterRequest\x12\x10\n\x08replaced\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\t\x12\x14\n\x0cpeer_address\x18\x03 \x01(\t\" \n\x12RemoveVoterRequest\x12\n\n\x02id\x18\x01 \x01(\t\"#\n\x15TransferLeaderRequest\x12\n\n\x02id\x18\x01 \x01(\t\"E\n\x0cVouchRequest\x12\x13\n\x0b\x61\x63\x63\x65pt_loss\x18\x01 \x01(\x08\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\x12\x13\n\x0bparent_dead\x18\x03 \x01(\x08\"\x0f\n\rVerifyRequest\"\x80\x01\n\x0cVerification\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0c\n\x04head\x18\x02 \x01(\x04\x12\x0c\n\x04hash\x18\x03 \x01(\t\x12\x0e\n\x06\x61greed\x18\x04 \x01(\x08\x12\x12\n\nbytes_read\x18\x05 \x01(\x04\x12\x10\n\x08repaired\x18\x06 \x03(\t\x12\x10\n\x08problems\x18\x07 \x03(\t\"E\n\x0e\x42\x61tchesRequest\x12\x0f\n\x07history\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x03 \x01(\x0c\x12\r\n\x05\x66resh\x18\x04 \x01(\x08J\x04\x08\x02\x10\x03\"@\n\tBatchPage\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\x12\x11\n\thead_hash\x18\x02 \x01(\t\x12\x0f\n\x07lineage\x18\x03 \x01(\x0c\"V\n\nRuleChange\x12\x1f\n\x03set\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.RuleH\x00\x12\x10\n\x06remove\x18\x02 \x01(\tH\x00\x12\x0b\n\x03key\x18\x03 \x01(\tB\x08\n\x06\x63hange\"\x1f\n\x0bRuleChanged\x12\x10\n\x08position\x18\x01 \x01(\x04\"A\n\x10\x43heckRuleRequest\x12\x1e\n\x04rule\x18\x01 \x01(\x0b\x32\x10.kestrel.v1.Rule\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\t\"\xd7\x01\n\x0eRuleViolations\x12\x0c\n\x04head\x18\x01 \x01(\x04\x12\x38\n\nviolations\x18\x02 \x03(\x0b\x32$.kestrel.v1.RuleViolations.Violation\x12\x0f\n\x07\x63hecked\x18\x03 \x01(\x04\x12\x14\n\x0cresume_after\x18\x04 \x01(\t\x1aV\n\tViolation\x12\x0b\n\x03tag\x18\x01 \x01(\t\x12\x0f\n\x07\x62\x61lance\x18\x02 \x01(\x12\x12\x17\n\x0fmissing_amounts\x18\x03 \x01(\x04\x12\x12\n\nmissing_at\x18\x04 \x03(\x04\"\x06\n\x04\x44one2\xb1\x06\n\x05\x41\x64min\x12;\n\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x16.kestrel.v1.NodeStatus\x12\x34\n\x03Top\x12\x16.kestrel.v1.TopRequest\x1a\x15.kestrel.v1.TopReport\x12\x34\n\x04Init\x12\x17.kestrel.v1.InitRequest\x1a\x13.kestrel.v1.Founded\x12\x39\n\x08\x41\x64\x64Voter\x12\x1b.kestrel.v1.AddVoterRequest\x1a\x10.kestrel.v1.Done\x12\x41\n\x0cReplaceVoter\x12\x1f.kestrel.v1.ReplaceVoterRequest\x1a\x10.kestrel.v1.Done\x12?\n\x0bRemoveVoter\x12\x1e.kestrel.v1.RemoveVoterRequest\x1a\x10.kestrel.v1.Done\x12\x45\n\x0eTransferLeader\x12!.kestrel.v1.TransferLeaderRequest\x1a\x10.kestrel.v1.Done\x12\x41\n\x0c\x43onfirmClock\x12\x1f.kestrel.v1.ConfirmClockRequest\x1a\x10.kestrel.v1.Done\x12\x33\n\x05Vouch\x12\x18.kestrel.v1.VouchRequest\x1a\x10.kestrel.v1.Done\x12=\n\x06Verify\x12\x19.kestrel.v1.VerifyRequest\x1a\x18.kestrel.v1.Verification\x12<\n\x07\x42\x61tches\x12\x1a.kestrel.v1.BatchesRequest\x1a\x15.kestrel.v1.BatchPage\x12=\n\nChangeRule\x12\x16.kestrel.v1.RuleChange\x1a\x17.kestrel.v1.RuleChanged\x12\x45\n\tCheckRule\x12\x1c.kestrel.v1.CheckRuleRequest\x1a\x1a.kestrel.v1.RuleViolationsB \n\x13io.kestrel.protocolB\tAdminWireb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -51,51 +51,51 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_NODESTATUS_ROLE']._serialized_start=742
   _globals['_NODESTATUS_ROLE']._serialized_end=802
   _globals['_ANCESTOR']._serialized_start=805
-  _globals['_ANCESTOR']._serialized_end=1270
-  _globals['_ANCESTOR_FORKPOINT']._serialized_start=1065
-  _globals['_ANCESTOR_FORKPOINT']._serialized_end=1123
-  _globals['_ANCESTOR_TERMEND']._serialized_start=1125
-  _globals['_ANCESTOR_TERMEND']._serialized_end=1166
-  _globals['_ANCESTOR_CAUSE']._serialized_start=1168
-  _globals['_ANCESTOR_CAUSE']._serialized_end=1218
-  _globals['_ANCESTOR_FOLLOWERS']._serialized_start=1220
-  _globals['_ANCESTOR_FOLLOWERS']._serialized_end=1270
-  _globals['_MEMBER']._serialized_start=1272
-  _globals['_MEMBER']._serialized_end=1387
-  _globals['_INITREQUEST']._serialized_start=1389
-  _globals['_INITREQUEST']._serialized_end=1402
-  _globals['_FOUNDED']._serialized_start=1404
-  _globals['_FOUNDED']._serialized_end=1430
-  _globals['_ADDVOTERREQUEST']._serialized_start=1432
-  _globals['_ADDVOTERREQUEST']._serialized_end=1483
-  _globals['_REPLACEVOTERREQUEST']._serialized_start=1485
-  _globals['_REPLACEVOTERREQUEST']._serialized_end=1558
-  _globals['_REMOVEVOTERREQUEST']._serialized_start=1560
-  _globals['_REMOVEVOTERREQUEST']._serialized_end=1592
-  _globals['_TRANSFERLEADERREQUEST']._serialized_start=1594
-  _globals['_TRANSFERLEADERREQUEST']._serialized_end=1629
-  _globals['_VOUCHREQUEST']._serialized_start=1631
-  _globals['_VOUCHREQUEST']._serialized_end=1700
-  _globals['_VERIFYREQUEST']._serialized_start=1702
-  _globals['_VERIFYREQUEST']._serialized_end=1717
-  _globals['_VERIFICATION']._serialized_start=1720
-  _globals['_VERIFICATION']._serialized_end=1848
-  _globals['_BATCHESREQUEST']._serialized_start=1850
-  _globals['_BATCHESREQUEST']._serialized_end=1919
-  _globals['_BATCHPAGE']._serialized_start=1921
-  _globals['_BATCHPAGE']._serialized_end=1985
-  _globals['_RULECHANGE']._serialized_start=1987
-  _globals['_RULECHANGE']._serialized_end=2073
-  _globals['_RULECHANGED']._serialized_start=2075
-  _globals['_RULECHANGED']._serialized_end=2106
-  _globals['_CHECKRULEREQUEST']._serialized_start=2108
-  _globals['_CHECKRULEREQUEST']._serialized_end=2173
-  _globals['_RULEVIOLATIONS']._serialized_start=2176
-  _globals['_RULEVIOLATIONS']._serialized_end=2391
-  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_start=2305
-  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_end=2391
-  _globals['_DONE']._serialized_start=2393
-  _globals['_DONE']._serialized_end=2399
-  _globals['_ADMIN']._serialized_start=2402
-  _globals['_ADMIN']._serialized_end=3219
+  _globals['_ANCESTOR']._serialized_end=1289
+  _globals['_ANCESTOR_FORKPOINT']._serialized_start=1084
+  _globals['_ANCESTOR_FORKPOINT']._serialized_end=1142
+  _globals['_ANCESTOR_TERMEND']._serialized_start=1144
+  _globals['_ANCESTOR_TERMEND']._serialized_end=1185
+  _globals['_ANCESTOR_CAUSE']._serialized_start=1187
+  _globals['_ANCESTOR_CAUSE']._serialized_end=1237
+  _globals['_ANCESTOR_FOLLOWERS']._serialized_start=1239
+  _globals['_ANCESTOR_FOLLOWERS']._serialized_end=1289
+  _globals['_MEMBER']._serialized_start=1291
+  _globals['_MEMBER']._serialized_end=1406
+  _globals['_INITREQUEST']._serialized_start=1408
+  _globals['_INITREQUEST']._serialized_end=1421
+  _globals['_FOUNDED']._serialized_start=1423
+  _globals['_FOUNDED']._serialized_end=1449
+  _globals['_ADDVOTERREQUEST']._serialized_start=1451
+  _globals['_ADDVOTERREQUEST']._serialized_end=1502
+  _globals['_REPLACEVOTERREQUEST']._serialized_start=1504
+  _globals['_REPLACEVOTERREQUEST']._serialized_end=1577
+  _globals['_REMOVEVOTERREQUEST']._serialized_start=1579
+  _globals['_REMOVEVOTERREQUEST']._serialized_end=1611
+  _globals['_TRANSFERLEADERREQUEST']._serialized_start=1613
+  _globals['_TRANSFERLEADERREQUEST']._serialized_end=1648
+  _globals['_VOUCHREQUEST']._serialized_start=1650
+  _globals['_VOUCHREQUEST']._serialized_end=1719
+  _globals['_VERIFYREQUEST']._serialized_start=1721
+  _globals['_VERIFYREQUEST']._serialized_end=1736
+  _globals['_VERIFICATION']._serialized_start=1739
+  _globals['_VERIFICATION']._serialized_end=1867
+  _globals['_BATCHESREQUEST']._serialized_start=1869
+  _globals['_BATCHESREQUEST']._serialized_end=1938
+  _globals['_BATCHPAGE']._serialized_start=1940
+  _globals['_BATCHPAGE']._serialized_end=2004
+  _globals['_RULECHANGE']._serialized_start=2006
+  _globals['_RULECHANGE']._serialized_end=2092
+  _globals['_RULECHANGED']._serialized_start=2094
+  _globals['_RULECHANGED']._serialized_end=2125
+  _globals['_CHECKRULEREQUEST']._serialized_start=2127
+  _globals['_CHECKRULEREQUEST']._serialized_end=2192
+  _globals['_RULEVIOLATIONS']._serialized_start=2195
+  _globals['_RULEVIOLATIONS']._serialized_end=2410
+  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_start=2324
+  _globals['_RULEVIOLATIONS_VIOLATION']._serialized_end=2410
+  _globals['_DONE']._serialized_start=2412
+  _globals['_DONE']._serialized_end=2418
+  _globals['_ADMIN']._serialized_start=2421
+  _globals['_ADMIN']._serialized_end=3238
 # @@protoc_insertion_point(module_scope)

@@ -89,7 +89,7 @@ class NodeStatus(_message.Message):
     def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[NodeStatus.Role, str]] = ..., ready: bool = ..., leader: _Optional[str] = ..., head: _Optional[int] = ..., term: _Optional[int] = ..., history: _Optional[str] = ..., waiting_for: _Optional[str] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., details: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., ancestors: _Optional[_Iterable[_Union[Ancestor, _Mapping]]] = ...) -> None: ...
 
 class Ancestor(_message.Message):
-    __slots__ = ("history", "cause", "fork", "shared_through", "followers", "same_cluster", "terms")
+    __slots__ = ("history", "cause", "fork", "shared_through", "followers", "same_cluster", "terms", "forgotten")
     class Cause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         RESTORE: _ClassVar[Ancestor.Cause]
@@ -129,6 +129,7 @@ class Ancestor(_message.Message):
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     SAME_CLUSTER_FIELD_NUMBER: _ClassVar[int]
     TERMS_FIELD_NUMBER: _ClassVar[int]
+    FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
     history: str
     cause: Ancestor.Cause
     fork: Ancestor.ForkPoint
@@ -136,7 +137,8 @@ class Ancestor(_message.Message):
     followers: Ancestor.Followers
     same_cluster: bool
     terms: _containers.RepeatedCompositeFieldContainer[Ancestor.TermEnd]
-    def __init__(self, history: _Optional[str] = ..., cause: _Optional[_Union[Ancestor.Cause, str]] = ..., fork: _Optional[_Union[Ancestor.ForkPoint, _Mapping]] = ..., shared_through: _Optional[int] = ..., followers: _Optional[_Union[Ancestor.Followers, str]] = ..., same_cluster: bool = ..., terms: _Optional[_Iterable[_Union[Ancestor.TermEnd, _Mapping]]] = ...) -> None: ...
+    forgotten: bool
+    def __init__(self, history: _Optional[str] = ..., cause: _Optional[_Union[Ancestor.Cause, str]] = ..., fork: _Optional[_Union[Ancestor.ForkPoint, _Mapping]] = ..., shared_through: _Optional[int] = ..., followers: _Optional[_Union[Ancestor.Followers, str]] = ..., same_cluster: bool = ..., terms: _Optional[_Iterable[_Union[Ancestor.TermEnd, _Mapping]]] = ..., forgotten: bool = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("id", "peer_address", "grpc_address", "http_address", "voter", "zone")
