@@ -21,8 +21,8 @@ first run go on with no operator. So the second goes on too, and sells the lost 
   lost position, but a new buyer still gets the lost seat. [It was tried](bugs/LOSS10-evidence-of-a-rollback-is-ignored.md#what-is-left),
   and costs every sound power cut a fork. So the loss is unavoidable, and the unchanged id is a choice.
 - **Anything about a majority alone.** At the default `--rollback-tolerance`, an election with no seals needs every voter, so
-  one disk that has not gone back is enough to keep the sales. The deleted test had to put all three on old disks.
-  A mere majority passes only under a lower tolerance, and the right disk then raises the alarm when it returns.
+  one disk that still holds a sale is enough to keep it. What must have gone back is every disk that held it, which is a
+  majority. Under a lower tolerance the others go on without such a disk, and it raises the alarm when it returns.
 - **That nobody knows.** A read replica, a view or a client may have seen beyond T. They can refuse the cluster, but they have
   no vote, and the cluster cannot wait for them, since they may be gone.
 

@@ -176,8 +176,8 @@ public final class Archive {
     }
 
     /**
-     * Notes that a restore or a promotion has taken the place of {@link #history}, for read replicas that were not running to hear of it. It gives
-     * up at once, since the place may be read-only.
+     * Notes that a restore or a promotion has taken the place of {@link #history}, for its voters and read replicas. It gives up at
+     * once, since the place may be read-only.
      */
     public void markReplaced() throws IOException {
         if (kind == Kind.BACKUP) return;
@@ -185,10 +185,11 @@ public final class Archive {
         marks.put(CheckedName.of(history().toString()), ByteSource.of(new byte[0]), 0);
     }
 
+    /** Any mark counts, since the histories that write one archive are one cluster. */
     public boolean isReplaced() throws IOException {
-        return objects.under(REPLACED)
+        return !objects.under(REPLACED)
                 .list(name -> CheckedName.fieldsOf(name, 1) instanceof String[] fields ? fields[0] : null)
-                .contains(history().toString());
+                .isEmpty();
     }
 
     /** The latest that has written it. */
@@ -240,7 +241,7 @@ public final class Archive {
                 Stream.concat(lineages.stream(), Stream.of(entry)).toList());
     }
 
-    private boolean wasWrittenBy(UUID history) {
+    public boolean wasWrittenBy(UUID history) {
         return first.equals(history)
                 || lineages.stream().anyMatch(entry -> entry.history().equals(history));
     }

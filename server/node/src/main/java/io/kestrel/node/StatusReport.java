@@ -92,7 +92,7 @@ record StatusReport(
     }
 
     private @Nullable String waitingFor(boolean ready) {
-        if (verdict.provesALoss()) return verdict.waitingFor();
+        if (verdict.waitingFor() instanceof String reason) return reason;
         if (healing.whyItKeepsItsLog() instanceof String reason) return reason;
         if (state.readiness().diskFault() instanceof String fault && consensus.leader() != null) return fault;
         if (keeper != null && keeper.waitingFor() instanceof String reason) return reason;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The archive's say in elections. No quorum can tell that every disk has gone back, but the archive can. So a voter neither stands
- * nor votes until its gate is open, and it then stays open. No method may block.
+ * nor votes unless its gate is open. That closes again only if the cluster is replaced. No method may block.
  */
 public interface ArchiveGate {
     /** The name of a barrier's note that says where the archive is. */
@@ -35,6 +35,9 @@ public interface ArchiveGate {
      * @param compared what {@link #isCompared} said in the process that left the seal
      */
     default void onSealMatched(boolean compared) {}
+
+    /** Comes before this voter pledges to found a cluster. It alone may block, for a moment. */
+    default void beforeFounding() {}
 
     /** A leader has committed an entry that names this process. It comes again and again. */
     default void onNamedByALeader() {}

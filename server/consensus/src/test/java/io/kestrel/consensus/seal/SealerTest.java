@@ -508,6 +508,19 @@ class SealerTest {
         }
     }
 
+    /** In a longer absence a restore may have replaced the cluster, and only the archive would know. */
+    @Test
+    void aComparisonWithTheArchiveOutlastsOnlyAQuickRestart() throws IOException {
+        sealer.onCompared();
+        restart(Vote.NONE);
+        assertThat(sealer.isCompared()).isTrue();
+
+        Files.setLastModifiedTime(SealDirectory.usual().sealsOf(folder).getFirst(), FileTime.fromMillis(0));
+
+        assertThat(restart(Vote.NONE)).isNotNull();
+        assertThat(sealer.isCompared()).isFalse();
+    }
+
     /** Where the file system keeps no time of creation, the seal must be heeded. */
     private void assertClearedByItsAge() throws IOException {
         assertThat(sealer.forgotten() != null)

@@ -35,6 +35,9 @@ public final class PeerServices {
     public static final int CLOCK = PeerNetwork.FIRST_NODE_SERVICE + 48;
     public static final int ARCHIVE_END = PeerNetwork.FIRST_NODE_SERVICE + 56;
     public static final int CHAIN_REPORT_OF_ANY_LOG = PeerNetwork.FIRST_NODE_SERVICE + 57;
+    /** A {@code google.protobuf.StringValue}: the history that a restore or a promotion has replaced. Since protocol 6. */
+    public static final int REPLACED = PeerNetwork.FIRST_NODE_SERVICE + 58;
+
     public static final int UNLINKED_OUTLINE = PeerNetwork.FIRST_NODE_SERVICE + 25;
 
     public static final int BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 64;

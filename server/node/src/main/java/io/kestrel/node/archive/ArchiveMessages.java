@@ -15,6 +15,11 @@ public final class ArchiveMessages {
             + "If this cluster has never had an archive, and that is the right place and is mounted, "
             + "create an empty folder named `" + FolderClaim.NAME + "` in it, which makes it answer.";
 
+    static final String REPLACED = "the archive shows that a restore or a promotion has replaced this cluster, so it "
+            + "neither serves nor votes. Stop this node for good. If that was a drill, and no other cluster has taken over, "
+            + "stop every voter, delete `ends/-replaced/` in the archive and the file `" + ReplacedNote.NAME
+            + "` in each data folder, and start them. See docs/archive.md.";
+
     private ArchiveMessages() {}
 
     static String silent(ArchiveLocation location, String why, String address) {

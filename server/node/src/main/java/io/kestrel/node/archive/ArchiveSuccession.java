@@ -8,6 +8,7 @@ import io.kestrel.archive.store.ObjectStore;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.compress.DamagedBlockException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -27,6 +28,25 @@ record ArchiveSuccession(UUID history, @Nullable Lineage lineage) {
     /** Whether only plain vouches lead here from that history. */
     boolean carriesOn(UUID ancestor) {
         return lineage != null && lineage.carriesOn(ancestor, ChainHead.EMPTY);
+    }
+
+    /** Whether that archive, of whatever history, shows that a restore or a promotion has taken the place of this one's cluster. */
+    boolean isReplacedAccordingTo(Archive found) throws IOException {
+        if (found.wasWrittenBy(history) || (lineage != null && lineage.forkFrom(found.history()) != null))
+            return found.isReplaced();
+        try {
+            return found.lineage() instanceof byte[] stored && isReplacedBy(Lineage.parse(stored));
+        } catch (DamagedBlockException _) {
+            return false;
+        }
+    }
+
+    boolean isReplacedAccordingTo(ObjectStore store) throws IOException {
+        return anyIn(store) instanceof Archive found && isReplacedAccordingTo(found);
+    }
+
+    private boolean isReplacedBy(Lineage other) {
+        return other.replaced().contains(history) && other.forkFrom(history) == null;
     }
 
     /** @throws ArchiveException if the place holds something that this history must not write to */

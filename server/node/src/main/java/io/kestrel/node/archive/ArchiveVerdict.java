@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveVerdict {
     final FirstLook firstLook;
 
+    final ReplacedNote replaced;
+
     private final LossNote note;
     private volatile @Nullable ArchiveEnd proof;
     private volatile @Nullable Fingerprint lastListed;
@@ -23,13 +25,19 @@ public final class ArchiveVerdict {
         boolean votes = !config.tree().isReadReplica();
         note = new LossNote(config.folder());
         proof = votes && history != null ? note.read(history) : null;
+        replaced = new ReplacedNote(config.folder());
         boolean archives = votes && config.archive() != null;
         firstLook = new FirstLook(archives && history != null && !isNew);
         lastListed = archives ? ArchiveReader.START : null;
     }
 
     public boolean allowsServing() {
-        return firstLook.isOver() && proof == null;
+        return firstLook.isOver() && proof == null && !isReplaced();
+    }
+
+    /** Whether a restore or a promotion has taken this cluster's place. Only an operator undoes that. */
+    public boolean isReplaced() {
+        return replaced.isSet();
     }
 
     public boolean provesALoss() {
@@ -51,8 +59,9 @@ public final class ArchiveVerdict {
         lastListed = end;
     }
 
-    /** Null unless it proves a loss. */
+    /** Null unless it proves a loss, or that the cluster was replaced. */
     public @Nullable String waitingFor() {
+        if (isReplaced()) return ArchiveMessages.REPLACED;
         return proof instanceof ArchiveEnd lost ? ArchiveMessages.verdict(lost) : null;
     }
 

@@ -104,7 +104,7 @@ public final class Archiver implements AutoCloseable {
     private long turn() {
         long intervalNanos = options.interval().toNanos();
         long startNanos = System.nanoTime();
-        if (!(consensus.history() instanceof UUID history)) return restWhileUnsound();
+        if (guard.isReplaced() || !(consensus.history() instanceof UUID history)) return restWhileUnsound();
         if (!state.readiness().hasSoundLog() || consensus.leader() == null) lookAtTheEnd(history);
         // Its entries must be the cluster's. But commits count on a voter that lacks its index, so uploads must too.
         if (!state.readiness().hasSoundLog()) return restWhileUnsound();
@@ -143,17 +143,26 @@ public final class Archiver implements AutoCloseable {
         try {
             found = Archive.of(history, Archive.Kind.CLUSTER, store, Duration.ZERO);
         } catch (ArchiveException foreign) {
+            stopIf(succession(history).isReplacedAccordingTo(store));
             if (presence.objectionToFindingNone(history) != null
                     || (!guard.gate().isOpen() && !holdsAnAncestors())) throw foreign;
             guard.onNothingToCompare();
             return;
         }
+        stopIf(succession(history).isReplacedAccordingTo(found));
         ArchiveEnd end = found.log().end();
         if (end.index() == 0 && presence.objectionToAnEmptyPlace(succession(history)) instanceof String objection)
             throw new ArchiveException(objection);
         // The disks may be from before the first upload, and so before any note of it.
         if (end.index() == 0 && guard.needsAnAnswer()) throw new ArchiveException(ArchiveMessages.UNCLAIMED);
         guard.onListedForAll(history, end);
+    }
+
+    /** Such a look must end nobody's wait, and be followed by no upload. */
+    private void stopIf(boolean isReplaced) {
+        if (!isReplaced) return;
+        guard.onReplaced();
+        throw new ArchiveException("A restore or a promotion has replaced this cluster.");
     }
 
     /** Then the place is the right one, and this history has written nothing there. */
@@ -171,6 +180,7 @@ public final class Archiver implements AutoCloseable {
                 && age < INTERVALS_PER_FULL_LISTING * options.interval().toNanos()) return uploader;
         archive = null;
         uploader = null;
+        stopIf(succession(history).isReplacedAccordingTo(store));
         var committed = new CommittedLog(state.log(), consensus, this::requireWanted);
         Archive found = succession(history).toWriteIn(store, committed);
         archive = found;
@@ -214,6 +224,7 @@ public final class Archiver implements AutoCloseable {
     /** @throws ArchiveException if the archive has vanished */
     private Sighting look(LogUploader log) throws IOException {
         Archive known = Objects.requireNonNull(archive);
+        stopIf(known.isReplaced());
         Fingerprint reached = log.findEnd();
         long marked = known.log().markedEnd();
         ArchiveSuccession succession = succession(known.history());

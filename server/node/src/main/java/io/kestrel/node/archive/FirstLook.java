@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>The archive answers, here or to another voter.
  *   <li>A leader names it. Those who elected that leader have waited in its place.
- *   <li>Its seal says that the process before it was past this point.
+ *   <li>Its seal says that the process before it was past this point, and ran until a moment ago.
  *   <li>It has a seal that does not say so, and the archive has failed to answer. The disk is as new as it was a moment ago.
  * </ul>
  *

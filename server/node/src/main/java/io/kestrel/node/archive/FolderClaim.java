@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -20,8 +21,13 @@ record FolderClaim(ArchiveLocation location) {
         return location instanceof ArchiveLocation.Folder(Path folder) && !Files.isDirectory(folder.resolve(NAME));
     }
 
-    /** Blocks. Only for a cluster that may begin an archive there. */
-    void makeIfEmpty() {
+    /** Only for a cluster that may begin an archive there. It has a thread of its own, since a share may hang. */
+    CompletableFuture<Void> makeIfEmpty() {
+        return CompletableFuture.runAsync(
+                this::make, Thread.ofPlatform().daemon().name("kestrel-archive-claim")::start);
+    }
+
+    private void make() {
         if (!(location instanceof ArchiveLocation.Folder(Path folder))) return;
         try (Stream<Path> contents = Files.list(folder)) {
             if (contents.anyMatch(entry -> !entry.endsWith("lost+found"))) return;

@@ -1,5 +1,6 @@
 package io.kestrel.node.archive;
 
+import com.google.protobuf.StringValue;
 import io.kestrel.archive.ArchiveEnd;
 import io.kestrel.archive.LogComparison;
 import io.kestrel.consensus.Consensus;
@@ -18,6 +19,7 @@ import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.work.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,7 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops a voter whose archive proves that the cluster has lost entries, before it gives their positions to others. The voter then
+ * Stops a voter whose archive proves that the cluster has lost entries, before it gives their positions to others, or that the
+ * cluster was replaced. The voter then
  * shows its proof to the other voters, who may not reach the archive, and each judges it by its own log. It never calls the
  * archive, so one that hangs holds up nothing here.
  */
@@ -80,6 +83,7 @@ public final class LossGuard implements AutoCloseable {
         this.network = network;
         this.chainAgreed = chainAgreed;
         this.restart = restart;
+        if (verdict.isReplaced()) consensus.withdraw();
         startedWithProof = verdict.provesALoss();
         mayOnlyHaveLagged = verdict.lostEnd() instanceof ArchiveEnd lost && showsNoFork(config, lost);
         judge = new LossJudge(new LogComparison(new CommittedLog(log, consensus, () -> {})), log, consensus, readIndex);
@@ -100,9 +104,9 @@ public final class LossGuard implements AutoCloseable {
     }
 
     public void start() {
-        if (verdict.proof() instanceof ArchiveEnd proof)
-            LOG.error("{} is waiting: {}", self, ArchiveMessages.verdict(proof));
+        if (verdict.waitingFor() instanceof String reason) LOG.error("{} is waiting: {}", self, reason);
         network.serve(PeerServices.ARCHIVE_END, this::onTold);
+        network.serve(PeerServices.REPLACED, this::onToldOfAReplacement);
         loop.start();
     }
 
@@ -125,6 +129,15 @@ public final class LossGuard implements AutoCloseable {
         return firstLook.isUnderWay() && !verdict.provesALoss();
     }
 
+    boolean isReplaced() {
+        return verdict.isReplaced();
+    }
+
+    void onReplaced() {
+        verdict.replaced.set();
+        loop.signal();
+    }
+
     /**
      * Blocks. A wrong log that is set aside before the verdict leaves its floor behind, which would keep the right ones from being
      * elected.
@@ -136,7 +149,7 @@ public final class LossGuard implements AutoCloseable {
     /** Null unless the archive keeps this voter from voting, or keeps a cluster with no leader from electing one. */
     private @Nullable String waitingFor() {
         // A verdict comes first in the status anyway, and is logged as it falls.
-        if (verdict.provesALoss() || consensus.leader() != null) return null;
+        if (verdict.waitingFor() != null || consensus.leader() != null) return null;
         if (knownEnd.endNotFound() instanceof ArchiveEnd end) return ArchiveMessages.endNotFound(end);
         if (firstLook.isOver() || presence == null) return null;
         return firstLook.whySilent() instanceof String why && !firstLook.hasHeardEnough()
@@ -182,15 +195,12 @@ public final class LossGuard implements AutoCloseable {
         return !firstLook.isOver() && presence != null && new FolderClaim(presence.location()).isMissing();
     }
 
-    /** Apart, since a share may hang. A confirmed log says whether this history has an archive already. */
+    /** A confirmed log says whether this history has an archive already. */
     private void claimANewPlace() {
         if (hasClaimed || presence == null || !consensus.confirmed()) return;
         hasClaimed = true;
-        if (presence.identity() == null)
-            Thread.ofPlatform()
-                    .daemon()
-                    .name("kestrel-archive-claim")
-                    .start(new FolderClaim(presence.location())::makeIfEmpty);
+        if (presence.identity() != null) return;
+        var _ = new FolderClaim(presence.location()).makeIfEmpty();
     }
 
     void onNoAnswer(String why) {
@@ -212,9 +222,25 @@ public final class LossGuard implements AutoCloseable {
         return CompletableFuture.completedFuture(new byte[0]);
     }
 
+    private CompletableFuture<byte[]> onToldOfAReplacement(byte[] request) {
+        if (consensus.history() instanceof UUID history && Arrays.equals(request, newsOfReplacing(history)))
+            onReplaced();
+        return CompletableFuture.completedFuture(new byte[0]);
+    }
+
+    private static byte[] newsOfReplacing(UUID history) {
+        return StringValue.of(history.toString()).toByteArray();
+    }
+
     private long turn() {
         if (!(consensus.history() instanceof UUID history)) {
             return presence == null ? Loop.UNTIL_SIGNALLED : SOON.toNanos();
+        }
+        if (verdict.isReplaced()) {
+            tellTheOthers(PeerServices.REPLACED, newsOfReplacing(history));
+            // The next runtime counts for no commit either.
+            if (!verdict.replaced.wasSetAtStart() && verdict.replaced.save()) restart.run();
+            return BETWEEN_TELLINGS.toNanos();
         }
         claimANewPlace();
         if (presence != null) presence.keepTheLogsNote(history);
@@ -285,9 +311,13 @@ public final class LossGuard implements AutoCloseable {
                 .put(note)
                 .put(isAVerdict ? IS_A_VERDICT : 0)
                 .array();
+        tellTheOthers(PeerServices.ARCHIVE_END, proof);
+    }
+
+    private void tellTheOthers(int service, byte[] news) {
         for (Member voter : consensus.members()) {
             if (voter.id().equals(self) || voter.peerAddress().isEmpty()) continue;
-            var _ = network.call(voter.peerAddress(), PeerServices.ARCHIVE_END, proof, BETWEEN_TELLINGS);
+            var _ = network.call(voter.peerAddress(), service, news, BETWEEN_TELLINGS);
         }
     }
 }

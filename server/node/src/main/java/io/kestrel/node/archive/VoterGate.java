@@ -1,6 +1,8 @@
 package io.kestrel.node.archive;
 
 import io.kestrel.consensus.raft.ArchiveGate;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 record VoterGate(
         ArchiveVerdict verdict, @Nullable ArchivePresence presence, Supplier<@Nullable String> reason, Runnable onNews)
         implements ArchiveGate {
+    private static final Duration TIME_TO_CLAIM = Duration.ofSeconds(2);
+
     /** A voter with the verdict counts as having lost data, so its vote can only help right disks. */
     @Override
     public boolean isOpen() {
-        return verdict.firstLook.isOver() || verdict.provesALoss();
+        return (verdict.firstLook.isOver() || verdict.provesALoss()) && !verdict.isReplaced();
     }
 
     @Override
@@ -31,6 +35,16 @@ record VoterGate(
     @Override
     public void onSealMatched(boolean compared) {
         verdict.firstLook.onSealMatched(compared);
+    }
+
+    /** Founders that are killed have no seals, and would wait for a folder that nobody has claimed. */
+    @Override
+    public void beforeFounding() {
+        if (presence == null) return;
+        new FolderClaim(presence.location())
+                .makeIfEmpty()
+                .completeOnTimeout(null, TIME_TO_CLAIM.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     @Override
