@@ -34,7 +34,7 @@ enum FileKind {
     CLOCK(Worth.NONE, "clock"),
     PLACED(Worth.NONE, "(log/)?placed(-.*)?|synced"),
 
-    MOST_REPLICAS(Worth.NONE, "most-replicas"),
+    MOST_REPLICAS(Worth.NONE, "(most|known)-replicas"),
     SCRUB_PLACE(Worth.NONE, "scrub-place"),
 
     LAST_SEGMENT(Worth.NEEDED, "log/[0-9-]+\\.log"),
