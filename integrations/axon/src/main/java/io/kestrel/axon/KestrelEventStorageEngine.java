@@ -54,6 +54,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
 
     /** @param readable for a client whose token reads only some types: those that its processors stream. {@link #tokenAt} searches them. */
     public KestrelEventStorageEngine(KestrelClient client, EventConverter converter, Query readable) {
+        SupportedAxon.require(KestrelEventStorageEngine.class, Transaction.class);
         this.readable = readable;
         this.client = client.async();
         this.translation = new Translation(converter, client);
