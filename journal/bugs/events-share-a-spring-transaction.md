@@ -34,3 +34,5 @@ An independent check of this fix found three more things, with no fault.
 - **Open, and caused by this fix:** with no callback, JPA commits at the batch's end, but takes its locks at each event's. A later event's `REQUIRES_NEW` then waits for its own thread.
   Before, that write was lost. `jpasLocksEndWithTheirEvent` is expected to fail. Not tried: committing after every event. A later event's failure would then repeat each earlier write.
 - The guide said that a callback's failure outside the database is only logged. One in a transactional method, or in `afterCommit()`, has always failed the event. Only the guide was changed.
+
+Both open cases [have since been fixed](FIX7-spring-views-lose-or-keep-the-wrong-writes.md).

@@ -1,23 +1,19 @@
 package io.kestrel.spring;
 
 import io.kestrel.client.KestrelClient;
-import io.kestrel.spring.SpringTransactions.SeparateTransaction;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.View;
-import io.kestrel.views.ViewTransaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
-import org.springframework.beans.BeanUtils;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.BeanFactoryAware;
+import org.springframework.beans.factory.support.DefaultListableBeanFactory;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.util.ClassUtils;
 
@@ -25,17 +21,13 @@ import org.springframework.util.ClassUtils;
 public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
     private static final boolean HAS_SPRING_JDBC = ClassUtils.isPresent(
             "org.springframework.jdbc.datasource.ConnectionHolder", KestrelViews.class.getClassLoader());
-    private static final boolean HAS_JPA = Stream.of(
-                    "org.springframework.orm.jpa.JpaTransactionManager", "jakarta.persistence.EntityManager")
-            .allMatch(name -> ClassUtils.isPresent(name, KestrelViews.class.getClassLoader()));
 
     private final KestrelClient client;
     private final Supplier<List<View>> definitions;
     private final Supplier<DataSource> database;
     private volatile List<RunningView> running = List.of();
     private volatile boolean started;
-    private volatile Function<DataSource, Function<ViewTransaction, SeparateTransaction>> jpa =
-            source -> sql -> SeparateTransaction.NONE;
+    private volatile BeanFactory beans = new DefaultListableBeanFactory();
 
     /** For a bean of your own, which chooses the views that this process runs, or their database. */
     public KestrelViews(KestrelClient client, List<View> views, DataSource database) {
@@ -78,7 +70,10 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
             for (View view : definitions()) {
                 if (!seen.add(view.toString())) throw new IllegalStateException("two beans define " + view);
                 DataSource source = database.get();
-                begun.add(joining(view, source).start(client, source));
+                begun.add(
+                        HAS_SPRING_JDBC
+                                ? SpringTransactions.start(view, client, source, beans)
+                                : view.start(client, source));
             }
         } catch (RuntimeException e) {
             // Spring does not stop a bean whose start failed.
@@ -89,18 +84,9 @@ public final class KestrelViews implements SmartLifecycle, BeanFactoryAware {
         started = true;
     }
 
-    private View joining(View view, DataSource source) {
-        return HAS_SPRING_JDBC ? SpringTransactions.joining(view, source, jpa.apply(source)) : view;
-    }
-
     @Override
-    @SuppressWarnings("unchecked")
     public void setBeanFactory(BeanFactory beans) {
-        if (!HAS_JPA) return;
-        Class<?> type = ClassUtils.resolveClassName(
-                "io.kestrel.spring.jpa.JpaTransactions", KestrelViews.class.getClassLoader());
-        jpa = (Function<DataSource, Function<ViewTransaction, SeparateTransaction>>)
-                BeanUtils.instantiateClass(BeanUtils.getResolvableConstructor(type), beans);
+        this.beans = beans;
     }
 
     @Override

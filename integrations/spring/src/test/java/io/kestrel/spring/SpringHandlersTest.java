@@ -1,6 +1,7 @@
 package io.kestrel.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.kestrel.cli.local.ClusterOptions;
@@ -21,6 +22,7 @@ import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.Id;
 import jakarta.persistence.PersistenceException;
 import jakarta.persistence.PostPersist;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -30,7 +32,9 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import javax.sql.DataSource;
 import org.hibernate.Session;
+import org.hibernate.SessionFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,12 +42,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.context.PayloadApplicationEvent;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.dao.DataAccessException;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.jdbc.datasource.TransactionAwareDataSourceProxy;
+import org.springframework.jdbc.datasource.lookup.IsolationLevelDataSourceRouter;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.orm.hibernate5.HibernateTransactionManager;
 import org.springframework.orm.jpa.JpaTransactionManager;
 import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
 import org.springframework.orm.jpa.SharedEntityManagerCreator;
@@ -69,6 +81,7 @@ class SpringHandlersTest {
     private final LocalContainerEntityManagerFactoryBean unit = new LocalContainerEntityManagerFactoryBean();
     private final GenericApplicationContext application = new GenericApplicationContext();
     private final List<String> heard = new CopyOnWriteArrayList<>();
+    private DataSource viewsSource = database;
     private PlatformTransactionManager manager;
     private EntityManager entities;
 
@@ -270,7 +283,7 @@ class SpringHandlersTest {
             }
         });
 
-        if (!heard.isEmpty()) abort("expected failure: another transaction waits for an earlier event's JPA write");
+        assertThat(heard).as("the events that waited for a lock").isEmpty();
         assertThat(fans()).containsExactly("ada");
     }
 
@@ -349,14 +362,168 @@ class SpringHandlersTest {
     }
 
     @Test
-    void aBareWriteThroughJpaOnAnotherDatabaseIsKeptOrRefused() throws Exception {
+    void aBareWriteThroughJpaOutsideItsManagerIsRefused() throws Exception {
         manager = new JdbcTransactionManager(database);
 
         RunningView view = run((fan, _) -> entities.merge(new Fan(fan)));
 
-        if (fans().isEmpty() && view.parked().isEmpty())
-            abort("expected failure: a write through JPA outside its own manager's transactions is dropped");
-        assertThat(fans().size() + view.parked().size()).isEqualTo(3);
+        assertThat(view.parked())
+                .hasSize(3)
+                .allSatisfy(parked ->
+                        assertThat(parked.failure()).contains("transactional method of that unit's own manager"));
+    }
+
+    @Test
+    void soIsOneThatAListenerMakes() throws Exception {
+        manager = new JdbcTransactionManager(database);
+        listen(TransactionPhase.AFTER_COMMIT, fan -> entities.merge(new Fan(fan)));
+
+        RunningView view = run((fan, _) -> application.publishEvent(fan));
+
+        assertThat(view.parked()).hasSize(3);
+    }
+
+    @Test
+    void jpaOnAnotherDatabaseWritesInATransactionOfItsOwnManager() throws Exception {
+        viewsSource = new DriverManagerDataSource(postgres.newDatabase());
+
+        RunningView view = run((fan, _) -> transactional(() -> entities.persist(new Fan(fan))));
+
+        assertThat(view.parked()).isEmpty();
+        assertThat(fans()).containsExactly("ada", "bo", "cy");
+    }
+
+    @Test
+    void aLaterEventsFailureRepeatsNoWriteOfJpaThoughAListenerWasTold() throws Exception {
+        listen(TransactionPhase.AFTER_COMMIT, heard::add);
+
+        RunningView view = run((fan, sql) -> {
+            if (fan.equals("cy")) throw new IllegalArgumentException("a bad event");
+            entities.persist(new Fan(fan));
+            application.publishEvent(fan);
+            sql.update("INSERT INTO {seats} VALUES (?)", fan);
+        });
+
+        assertThat(view.parked()).hasSize(1);
+        assertThat(heard).containsExactly("ada", "bo");
+        assertThat(jdbc.queryForList("SELECT fan FROM seats", String.class)).containsExactlyInAnyOrder("ada", "bo");
+    }
+
+    /** Of the views' DataSource, the manager's and the template's. */
+    @ParameterizedTest
+    @CsvSource({
+        "aware, aware, aware, jdbc",
+        "aware, aware, aware, jpa",
+        "pool, aware, aware, jdbc",
+        "aware, pool, pool, jpa",
+        "pool, lazy, lazy, jdbc",
+        "lazy, pool, pool, jpa",
+        "lazy aware, pool, lazy aware, jdbc"
+    })
+    void aFailedMethodLeavesNothingUnderAnyNameOfTheDatabase(String views, String managed, String written, String kind)
+            throws Exception {
+        DataSource aware = new TransactionAwareDataSourceProxy(database);
+        Map<String, DataSource> names = Map.of(
+                "pool",
+                database,
+                "aware",
+                aware,
+                "lazy",
+                new LazyConnectionDataSourceProxy(database),
+                "lazy aware",
+                new LazyConnectionDataSourceProxy(aware));
+        viewsSource = names.get(views);
+        if (kind.equals("jpa")) ((JpaTransactionManager) manager).setDataSource(names.get(managed));
+        else manager = new JdbcTransactionManager(names.get(managed));
+        JdbcTemplate template = new JdbcTemplate(names.get(written));
+
+        RunningView view = run((fan, sql) -> {
+            try {
+                transactional(() -> {
+                    // The view's tables refuse every connection but the view's own.
+                    template.update("INSERT INTO " + sql.table("seats") + " VALUES (?)", fan);
+                    if (fan.equals("bo")) throw new IllegalStateException("after half of its work");
+                });
+            } catch (IllegalStateException failed) {
+                heard.add(fan);
+            }
+        });
+
+        assertThat(jdbc.queryForList("SELECT fan FROM seats", String.class)).containsExactlyInAnyOrder("ada", "cy");
+        assertThat(view.parked()).hasSize(1);
+    }
+
+    @Test
+    void norDoesOneOfAManagerThatTheViewDoesNotKnow() throws Exception {
+        var stranger =
+                new TransactionTemplate(new JdbcTransactionManager(new DriverManagerDataSource(database.getUrl())));
+
+        RunningView view = run((fan, _) -> stranger.executeWithoutResult(transaction -> {
+            jdbc.update("INSERT INTO fans VALUES (?)", fan);
+            if (fan.equals("bo")) transaction.setRollbackOnly();
+        }));
+
+        assertThat(fans()).containsExactly("ada", "cy");
+        assertThat(view.parked()).hasSize(1);
+    }
+
+    @Test
+    void aNewTransactionThroughTheProxyStaysApartFromTheView() throws Exception {
+        viewsSource = new TransactionAwareDataSourceProxy(database);
+        manager = new JdbcTransactionManager(viewsSource);
+        JdbcTemplate template = new JdbcTemplate(viewsSource);
+        TransactionTemplate apart = new TransactionTemplate(manager);
+        apart.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+
+        RunningView view = run((fan, _) -> {
+            template.update("INSERT INTO fans VALUES (?)", fan);
+            apart.executeWithoutResult(transaction -> {
+                template.update("INSERT INTO fans VALUES (?)", fan + " undone");
+                transaction.setRollbackOnly();
+            });
+        });
+
+        assertThat(view.parked()).isEmpty();
+        assertThat(fans()).containsExactly("ada", "bo", "cy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "wrapped for the views",
+                "wrapped for the manager",
+                "routed",
+                "wrapped by a library",
+                "Hibernate's"
+            })
+    void aManagerOfTheDatabaseThatCannotJoinStopsTheStart(String how) {
+        switch (how) {
+            case "wrapped for the views" -> viewsSource = new DelegatingDataSource(database);
+            case "wrapped for the manager" -> manager = new JdbcTransactionManager(new DelegatingDataSource(database));
+            case "routed" -> {
+                var router = new IsolationLevelDataSourceRouter();
+                router.setTargetDataSources(Map.of(TransactionDefinition.ISOLATION_SERIALIZABLE, database));
+                router.afterPropertiesSet();
+                manager = new JdbcTransactionManager(router);
+            }
+            case "wrapped by a library" ->
+                viewsSource = (DataSource) Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {DataSource.class},
+                        (proxy, method, arguments) -> method.getName().equals("equals")
+                                ? proxy == arguments[0]
+                                : method.invoke(database, arguments));
+            default -> {
+                var hibernate = new HibernateTransactionManager();
+                hibernate.setSessionFactory(unit.getObject().unwrap(SessionFactory.class));
+                hibernate.setDataSource(database);
+                manager = hibernate;
+            }
+        }
+
+        assertThatThrownBy(() -> run((_, _) -> {}))
+                .rootCause()
+                .hasMessageContainingAll("could not join the views' transactions", "a pool that no manager uses");
     }
 
     @Test
@@ -400,7 +567,7 @@ class SpringHandlersTest {
                 .onFailure(FailurePolicy.park().withAttempts(1))
                 .onEvent((event, sql) -> handler.handle(event.tagValue("fan:"), sql));
         application.registerBean(PlatformTransactionManager.class, () -> manager);
-        application.registerBean(KestrelViews.class, () -> new KestrelViews(client, List.of(seats), database));
+        application.registerBean(KestrelViews.class, () -> new KestrelViews(client, List.of(seats), viewsSource));
         application.refresh();
         RunningView view = application.getBean(KestrelViews.class).get("seats");
         assertThat(view.await(Position.of(3), PATIENCE)).isTrue();

@@ -9,7 +9,6 @@ import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.spring.SpringTransactions.SeparateTransaction;
 import io.kestrel.views.FailurePolicy;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.View;
@@ -23,6 +22,7 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.springframework.beans.factory.support.DefaultListableBeanFactory;
 import org.springframework.context.support.GenericApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
@@ -53,8 +53,8 @@ class SpringTransactionsTest {
                 KestrelClient client = KestrelClient.builder(cluster.addressList())
                         .timeout(PATIENCE)
                         .build();
-                RunningView view = SpringTransactions.joining(seats, database, _ -> SeparateTransaction.NONE)
-                        .start(client, database)) {
+                RunningView view =
+                        SpringTransactions.start(seats, client, database, new DefaultListableBeanFactory())) {
             client.append(Append.of(
                     Event.of("SeatSold", "show:gig", "seat:poison"), Event.of("SeatSold", "show:gig", "seat:A1")));
             assertThat(view.await(Position.of(2), PATIENCE)).isTrue();

@@ -151,13 +151,15 @@ final class PartitionWorker {
             List<StoredEvent> batch = events.subList(done, end);
             Position to = end == events.size() ? through : events.get(end - 1).position();
             try {
-                if (!apply(batch, to)) return false;
+                Optional<Position> reached = apply(batch, to);
+                if (reached.isEmpty()) return false;
+                to = reached.get();
                 batchSize = (int) Math.min(2L * batchSize, view.batchSize());
             } catch (Exception | Error failure) {
                 if (!parkOrPause(batch, failure)) continue;
                 to = batch.get(0).position();
             }
-            done = end;
+            while (done < end && !events.get(done).position().isAfter(to)) done++;
             position = to;
             eventFailures = 0;
             outageFailures = 0;
@@ -167,7 +169,7 @@ final class PartitionWorker {
         return true;
     }
 
-    private boolean apply(List<StoredEvent> batch, Position to) throws Exception {
+    private Optional<Position> apply(List<StoredEvent> batch, Position to) throws Exception {
         writer.yieldToASuccessor();
         Attempt begun = writer.newAttempt();
         attempt = begun;

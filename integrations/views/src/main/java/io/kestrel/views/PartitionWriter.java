@@ -56,22 +56,24 @@ final class PartitionWriter {
     }
 
     /**
-     * Applies the partition's events between two positions. Returns false, having done nothing, if the checkpoint is not this
-     * instance's or not at {@code from}.
+     * Applies the partition's events between two positions, or only the first of them, and returns the new checkpoint. It returns
+     * nothing, having done nothing, if the checkpoint is not this instance's or not at {@code from}.
      */
-    boolean apply(Position from, List<StoredEvent> events, Position to, Attempt attempt) throws Exception {
-        Database.Work<Boolean> work = sql -> {
-            if (!holdsCheckpointAt(sql, from)) return false;
+    Optional<Position> apply(Position from, List<StoredEvent> events, Position to, Attempt attempt) throws Exception {
+        Database.Work<Optional<Position>> work = sql -> {
+            if (!holdsCheckpointAt(sql, from)) return Optional.empty();
             checkpoints.mark(sql, database.dialect(), partition);
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
-            handle(view, sql, database.dialect(), partition, due);
-            checkpoints.advance(sql, database.dialect(), partition, to, term);
-            return true;
+            Position reached = handle(view, sql, database.dialect(), partition, due)
+                    .filter(last -> events.get(events.size() - 1).position().isAfter(last))
+                    .orElse(to);
+            checkpoints.advance(sql, database.dialect(), partition, reached, term);
+            return Optional.of(reached);
         };
         return database.transaction(sql -> attempt.run(sql, work));
     }
 
-    /** Passes an event without applying it. The result is as for {@link #apply}. */
+    /** Passes an event without applying it. Returns false where {@link #apply} would return nothing. */
     boolean park(Position from, StoredEvent event, String failure) throws Exception {
         mayHaveParked = true;
         return database.transaction(sql -> {
@@ -92,12 +94,17 @@ final class PartitionWriter {
         });
     }
 
-    static void handle(View view, Sql sql, Dialect dialect, int partition, List<StoredEvent> events) throws Exception {
-        if (events.isEmpty()) return;
+    /** Returns the position of the last event that the handler applied, unless it was given none. */
+    static Optional<Position> handle(View view, Sql sql, Dialect dialect, int partition, List<StoredEvent> events)
+            throws Exception {
+        if (events.isEmpty()) return Optional.empty();
         for (StoredEvent event : events) view.partitioning().requireOneTagAtMost(event.event());
         CommitGuard.Step stillOpen = () -> Checkpoints.of(view).requireMark(sql, dialect, partition);
-        ViewTransaction.run(
+        Optional<StoredEvent> last = ViewTransaction.run(
                 view, sql, dialect, stillOpen, transaction -> view.handler().handle(events, transaction));
+        if (last.isPresent() && !events.contains(last.get()))
+            throw new IllegalArgumentException("a batch of " + view + " was ended with an event that it does not have");
+        return Optional.of(last.orElse(events.get(events.size() - 1)).position());
     }
 
     private boolean holdsCheckpointAt(Sql sql, Position position) throws SQLException {
@@ -108,7 +115,10 @@ final class PartitionWriter {
                 .isPresent();
     }
 
-    /** An event may not overtake a parked one with the same tag. Returns the others. */
+    /**
+     * An event may not overtake a parked one with the same tag. This parks those at the front, and returns the others up to the
+     * next that is held up. That one must wait, since the handler may end the batch before it.
+     */
     private List<StoredEvent> parkThoseHeldUp(Sql sql, List<StoredEvent> events) throws SQLException {
         List<String> tags = parking.tags(sql, partition);
         mayHaveParked = !tags.isEmpty();
@@ -116,10 +126,12 @@ final class PartitionWriter {
         int parked = tags.size();
         List<StoredEvent> due = new ArrayList<>();
         for (StoredEvent event : events) {
-            if (heldUp.contains(parking.tagOf(event))) {
+            if (!heldUp.contains(parking.tagOf(event))) due.add(event);
+            else if (!due.isEmpty()) break;
+            else {
                 requireRoom(parked++);
                 parking.add(sql, partition, event, null);
-            } else due.add(event);
+            }
         }
         return List.copyOf(due);
     }

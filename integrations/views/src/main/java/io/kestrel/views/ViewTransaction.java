@@ -1,5 +1,6 @@
 package io.kestrel.views;
 
+import io.kestrel.model.StoredEvent;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -7,6 +8,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class ViewTransaction {
     private final Map<String, Prepared> prepared = new HashMap<>();
     private @Nullable PreparedStatement unsent;
     private @Nullable SQLException failedBatch;
+    private @Nullable StoredEvent lastOfBatch;
     private boolean over;
 
     /** The handler may hold statements of its own, which nothing here could keep behind an unsent update. */
@@ -47,13 +50,15 @@ public final class ViewTransaction {
      * Runs {@code work} and sends what it has left unsent. The caller commits.
      *
      * @param stillOpen throws if the transaction has been rolled back
+     * @return the event with which the work ended its batch early, if it did
      */
-    static void run(View view, Sql sql, Dialect dialect, CommitGuard.Step stillOpen, View.SwitchHandler work)
-            throws Exception {
+    static Optional<StoredEvent> run(
+            View view, Sql sql, Dialect dialect, CommitGuard.Step stillOpen, View.SwitchHandler work) throws Exception {
         ViewTransaction transaction = new ViewTransaction(view, sql.connection(), dialect, stillOpen);
         try {
             work.handle(transaction);
             transaction.flush();
+            return Optional.ofNullable(transaction.lastOfBatch);
         } finally {
             transaction.end();
         }
@@ -115,6 +120,14 @@ public final class ViewTransaction {
      */
     public void runsBeside(Connection other) throws SQLException {
         dialect.beginBeside(new Sql(connection), new Sql(other));
+    }
+
+    /**
+     * For a framework whose handler is about to return, and has applied none of its batch's events after this one. The view then
+     * commits, and the rest come in the next batch.
+     */
+    public void endBatchWith(StoredEvent last) {
+        lastOfBatch = last;
     }
 
     private Prepared prepare(String statement) throws SQLException {

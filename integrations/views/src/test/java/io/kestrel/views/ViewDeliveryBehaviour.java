@@ -190,9 +190,9 @@ abstract class ViewDeliveryBehaviour extends ViewFixture {
         List<StoredEvent> batch = List.of(new StoredEvent(to, 0, event("A:1")));
 
         assertThat(next.claim()).contains(from);
-        assertThat(old.apply(from, batch, to, new Attempt(dialect()))).isFalse();
-        assertThat(next.apply(from, batch, to, new Attempt(dialect()))).isTrue();
-        assertThat(next.apply(from, batch, to, new Attempt(dialect()))).isFalse();
+        assertThat(old.apply(from, batch, to, new Attempt(dialect()))).isEmpty();
+        assertThat(next.apply(from, batch, to, new Attempt(dialect()))).contains(to);
+        assertThat(next.apply(from, batch, to, new Attempt(dialect()))).isEmpty();
         assertThat(rows()).containsExactly("A:1");
     }
 

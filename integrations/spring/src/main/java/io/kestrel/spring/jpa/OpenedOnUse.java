@@ -81,8 +81,8 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
     }
 
     @Override
-    public void forget() {
-        if (opened != null) opened.clear();
+    public boolean wasUsed() {
+        return opened != null;
     }
 
     @Override
