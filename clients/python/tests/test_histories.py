@@ -101,8 +101,15 @@ def test_two_clusters_in_one_list_are_noticed_though_both_answer_slowly(monkeypa
 
 def test_a_replica_that_a_restore_has_left_behind_is_no_second_cluster() -> None:
     client = Played("a:1,b:1", {"a:1": node(OLD, ready=False, role="REPLICA"), "b:1": forked(5, "NOBODY")})
-    client.append(SALE)
-    assert client.served == ["b:1"]
+    with pytest.raises(k.Invalid, match=f"answers at b:1, give {NEW}@a:1,b:1$"):
+        client.append(SALE)
+
+
+def test_several_addresses_need_the_id_though_only_one_answers() -> None:
+    client = Played("a:1,b:1,c:1", {"a:1": node(OTHER)})
+    with pytest.raises(k.Invalid, match=f"answers at a:1, give {OTHER}@a:1,b:1,c:1$"):
+        client.append(SALE)
+    assert client.served == []
 
 
 def test_among_unproven_events_a_client_carries_on_and_a_reader_does_not() -> None:
@@ -152,7 +159,7 @@ def test_short_calls_get_past_a_silent_address() -> None:
                 time.sleep(step.timeout)
             return super()._perform(step)
 
-    client = BesideALostMachine("a:1,lost:1", {"a:1": node(OLD)}, timeout=0.2)
+    client = BesideALostMachine(f"{OLD}@a:1,lost:1", {"a:1": node(OLD)}, timeout=0.2)
     deadline = time.monotonic() + 60
     while not client.served and time.monotonic() < deadline:
         try:

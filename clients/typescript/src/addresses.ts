@@ -1,7 +1,7 @@
 // Address lists, which may name their cluster as ID@host:port,host:port, and which cluster a node is of.
 import { InvalidError } from "./errors.js";
 import { NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
-import { describe } from "./hosts.js";
+import { describe, split } from "./hosts.js";
 
 export interface AddressList {
   /** If set, a node of any other is never used. */
@@ -42,8 +42,15 @@ export function clusterOf(node: NodeStatus, others: readonly NodeStatus[] = []):
   return best.ancestors.filter((each) => each.sameCluster).at(-1)?.history ?? best.history;
 }
 
-/** The cluster of the nodes at these addresses, if any has a history, or the error if there are several. */
-export function oneCluster(nodes: ReadonlyMap<string, NodeStatus>): string | InvalidError | undefined {
+/**
+ * The cluster that a list with no id means, if a node that has a history has answered. It is an error if the nodes are
+ * of several. So is a list of several addresses, since the cluster that is meant may be down at some of them while
+ * another answers at the rest.
+ */
+export function impliedCluster(
+  given: readonly string[],
+  nodes: ReadonlyMap<string, NodeStatus>,
+): string | InvalidError | undefined {
   const all = [...nodes.values()];
   const addresses = new Map<string, string[]>();
   for (const [address, node] of nodes) {
@@ -53,8 +60,35 @@ export function oneCluster(nodes: ReadonlyMap<string, NodeStatus>): string | Inv
     const cluster = clusterOf(node, all);
     addresses.set(cluster, [...(addresses.get(cluster) ?? []), address]);
   }
-  if (addresses.size < 2) return [...addresses.keys()][0];
+  const [answering] = addresses.keys();
+  if (!answering) return undefined;
+  if (addresses.size === 1) {
+    if (given.length === 1) return answering;
+    const where = describe(addresses.get(answering)!);
+    const advice = `If you mean the one that answers at ${where}, give ${answering}@${given.join(",")}`;
+    const message = `addresses: are several, so they need their cluster's id. ${advice}`;
+    return new InvalidError("MALFORMED", "addresses", message);
+  }
   const lists = [...addresses].map(([cluster, its]) => `${cluster}@${describe(its)}`).join(" and ");
   const message = `addresses: lead to different clusters: ${lists}. Give the one that you mean, written so`;
   return new InvalidError("MALFORMED", "addresses", message);
+}
+
+/**
+ * Whether a cluster may only be paused or restarting, although others answer at some of its addresses. It decides
+ * between a wait and an error, and never which cluster is used.
+ * @param silent the addresses and hosts that let a request wait, as a paused node does
+ */
+export function mayBeAway(
+  addresses: readonly string[],
+  strangers: ReadonlyMap<string, NodeStatus>,
+  silent: readonly string[] = [],
+): boolean {
+  const taken = [...strangers].flatMap(([host, { members }]) => [
+    split(host).address,
+    ...members.map((member) => member.grpcAddress),
+  ]);
+  const left = addresses.filter((address) => !taken.includes(address));
+  const isOfTheList = (host: string) => host !== split(host).address && addresses.includes(split(host).address);
+  return 2 * left.length > addresses.length || silent.some((host) => left.includes(host) || isOfTheList(host));
 }

@@ -1,7 +1,7 @@
 import { Metadata } from "@grpc/grpc-js";
 import { isIP } from "node:net";
 import { setMaxListeners } from "node:events";
-import { isOf, type AddressList } from "./addresses.js";
+import { isOf, mayBeAway, type AddressList } from "./addresses.js";
 import { Connection, explain, type Tls } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { Discovery } from "./discovery.js";
@@ -10,7 +10,6 @@ import { Admin, NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/
 import { Node, type home } from "./homes.js";
 import { accepts, hostsOf, split } from "./hosts.js";
 import { Pin } from "./pin.js";
-import { Unheard } from "./unheard.js";
 
 /** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
 const REFRESH_MILLIS = 2_000;
@@ -244,9 +243,10 @@ export class Cluster {
   #mayBeAway(): boolean {
     const heard = this.nodes.flatMap(({ address, heard }) => (heard ? [[split(address).address, heard] as const] : []));
     const strangers = new Map(heard.filter(([, status]) => !isOf(this.pin.history!, status)));
-    if (this.#voters.length > 0) return new Unheard(this.#voters, strangers).mayHideTheNamedCluster;
-    const seeds = new Unheard(this.seeds.addresses, new Map(heard));
-    return seeds.besideARehearsal && seeds.addresses.length > 0;
+    if (this.#voters.length > 0) return mayBeAway(this.#voters, strangers);
+    // Before it has heard its cluster, only a rehearsal is a sign that this still runs.
+    const rehearses = [...strangers.values()].some(({ ancestors }) => ancestors.some((each) => !each.sameCluster));
+    return rehearses && mayBeAway(this.seeds.addresses, strangers, this.seeds.addresses);
   }
 
   /** Any status may change the client's history, and with it what every other one means. */

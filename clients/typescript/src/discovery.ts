@@ -1,15 +1,14 @@
-import { clusterOf, descends, isOf, oneCluster, type AddressList } from "./addresses.js";
+import { clusterOf, descends, impliedCluster, isOf, mayBeAway, type AddressList } from "./addresses.js";
 import { InvalidError } from "./errors.js";
 import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { split } from "./hosts.js";
-import { Unheard } from "./unheard.js";
 
 /** How long a silent address holds up a client whose addresses do not name their cluster. */
 const SILENCE_MILLIS = 1_000;
 
 /**
  * Finds the cluster that a new client is for, before any call is sent. If the addresses name it, the first of its nodes
- * that is ready settles that. Otherwise every host of every address is heard, and all must be of one cluster.
+ * that is ready settles that. Otherwise there must be only one, and all of its hosts must be of one cluster.
  */
 export class Discovery {
   #waitUntil = Infinity;
@@ -35,11 +34,8 @@ export class Discovery {
     const waiting = unheard && performance.now() < this.#waitUntil;
     if (waiting && !this.given.cluster) return { own: [] };
     const seeds = new Map([...nodes].filter(([address]) => this.given.addresses.includes(split(address).address)));
-    const cluster = this.given.cluster ?? oneCluster(seeds);
+    const cluster = this.given.cluster ?? impliedCluster(this.given.addresses, seeds);
     if (cluster instanceof InvalidError) return { own: [], denial: cluster };
-    const rest = new Unheard(this.given.addresses, seeds, silent);
-    const doubt = cluster && !this.given.cluster && rest.doubtAbout(cluster);
-    if (doubt) return { own: [], doubt };
 
     const own = all.filter((node) => !node.history || (cluster && this.#isOwn(cluster, node, all)));
     // One that has yet to hear of a vouch has fewer ancestors.
@@ -50,7 +46,7 @@ export class Discovery {
     const wanted = this.history ? `${cluster} with the history ${this.history}` : cluster;
     const found = `${address} is of the cluster ${clusterOf(node)}, and has the history ${node.history}`;
     const message = `addresses: no node of the cluster ${wanted} answers. ${found}`;
-    if (rest.mayHideTheNamedCluster) return { own, doubt: message };
+    if (mayBeAway(this.given.addresses, seeds, silent)) return { own, doubt: message };
     return { own, denial: new InvalidError("OTHER_HISTORY", "addresses", message) };
   }
 

@@ -45,7 +45,16 @@ test("a replica that a restore has left behind is no second cluster", async (t) 
   const { own, other, both } = await two(t);
   Object.assign(own.status, forked(5n, NOBODY));
   Object.assign(other.status, { ready: false, role: NodeStatus_Role.REPLICA });
-  assert.equal((await connect(t, both).append(sale)).kind, "committed");
+  const { message } = (await connect(t, both).append(sale)) as { message: string };
+  assert.ok(message.endsWith(`answers at ${own.address}, give ${NEW}@${both}`), message);
+});
+
+test("several addresses need the id, though only one answers", async (t) => {
+  const { other } = await two(t);
+  const list = `127.0.0.1:1,${other.address}`;
+  const { message } = (await connect(t, list).append(sale)) as { message: string };
+  assert.ok(message.endsWith(`answers at ${other.address}, give ${HISTORY}@${list}`), message);
+  assert.deepEqual(other.requests, []);
 });
 
 test("a name outlasts a vouch, but does not pass to a rehearsal", async (t) => {

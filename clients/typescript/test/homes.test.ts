@@ -4,7 +4,7 @@ import { test } from "node:test";
 import type { Connection } from "../src/connection.js";
 import { NodeStatus_Role, type NodeStatus } from "../src/generated/kestrel/v1/admin_pb.js";
 import { forStream, home, isOutranked, Node } from "../src/homes.js";
-import { answer, HANG, scripted } from "./scripted-node.js";
+import { answer, HANG, HISTORY, scripted } from "./scripted-node.js";
 
 /** The first leads. */
 function voters(count: number): Node[] {
@@ -93,7 +93,7 @@ test("a home that says it is well but answers no read is left within two seconds
   nodes.forEach(({ status }, n) =>
     Object.assign(status, { node: `n${n}`, leader: "n0", role: Number(n === 0), members }),
   );
-  const kestrel = new Kestrel(nodes.map(({ address }) => address).join(), { timeout: 20_000 });
+  const kestrel = new Kestrel(`${HISTORY}@${nodes.map(({ address }) => address).join()}`, { timeout: 20_000 });
   t.after(() => kestrel.close());
   await kestrel.count({ tags: ["seat:A1"] });
   const stuck = nodes.find(({ requests }) => requests.length > 0)!;

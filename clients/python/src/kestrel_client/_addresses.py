@@ -1,10 +1,10 @@
 """Address lists, which may name their cluster as `ID@host:port,host:port`, and which cluster a node is of."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from ._errors import Invalid
-from ._hosts import describe
+from ._hosts import address_of, describe
 from ._proto.admin_pb2 import NodeStatus
 
 _ID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
@@ -39,8 +39,12 @@ def cluster_of(node: NodeStatus, others: Iterable[NodeStatus] = ()) -> str:
     return [best.history, *(a.history for a in best.ancestors if a.same_cluster)][-1]
 
 
-def one_cluster(nodes: Mapping[str, NodeStatus]) -> str | None:
-    """The cluster of the nodes at these addresses, if any has a history. Raises `Invalid` if there are several."""
+def implied_cluster(given: list[str], nodes: Mapping[str, NodeStatus]) -> str | None:
+    """The cluster that a list with no id means, if a node that has a history has answered.
+
+    Raises `Invalid` if the nodes are of several. Also if the list has several addresses, since the cluster that is
+    meant may be down at some of them while another answers at the rest.
+    """
     addresses: dict[str, list[str]] = {}
     for address, node in nodes.items():
         # Read replicas outlive a restore. One that has stopped serving is no sign that its own cluster is still there.
@@ -51,4 +55,19 @@ def one_cluster(nodes: Mapping[str, NodeStatus]) -> str | None:
         lists = " and ".join(f"{cluster}@{describe(its)}" for cluster, its in addresses.items())
         message = f"lead to different clusters: {lists}. Give the one that you mean, written so"
         raise Invalid("MALFORMED", "addresses", message)
-    return next(iter(addresses), None)
+    answering = next(iter(addresses), None)
+    if answering and len(given) > 1:
+        advice = f"the one that answers at {describe(addresses[answering])}, give {answering}@{','.join(given)}"
+        raise Invalid("MALFORMED", "addresses", f"are several, so they need their cluster's id. If you mean {advice}")
+    return answering
+
+
+def may_be_away(addresses: list[str], strangers: Mapping[str, NodeStatus], silent: Collection[str] = ()) -> bool:
+    """Whether a cluster may only be paused or restarting, although others answer at some of its addresses.
+
+    It decides between a wait and an error, and never which cluster is used. The `silent` addresses and hosts let a
+    request wait, as a paused node does.
+    """
+    taken = {*map(address_of, strangers), *(m.grpc_address for node in strangers.values() for m in node.members)}
+    left = [address for address in addresses if address not in taken]
+    return 2 * len(left) > len(addresses) or any(host in left or host not in addresses for host in silent)

@@ -19,7 +19,6 @@ from ._pin import Pin
 from ._proto import admin_pb2
 from ._steps import Budget, Call, Metadata, Pending, Setback, Steps
 from ._transfers import Transfers, may_be_long
-from ._unheard import Unheard
 
 # An attempt that fails after this long was not refused, but left waiting.
 _STUCK_SECONDS = 0.5
@@ -222,11 +221,12 @@ class Cluster:
         with self._lock:
             known = self._homes.known()
             voters = list(filter(self._homes.is_voter, known))
+        strangers = {a: node for a, node in heard.items() if not _addresses.is_of(self.pin.history or "", node)}
         if voters:
-            strangers = {a: node for a, node in heard.items() if not _addresses.is_of(self.pin.history or "", node)}
-            return Unheard(voters, strangers).may_hide_the_named_cluster()
-        seeds = Unheard(known, heard)
-        return seeds.beside_a_rehearsal and bool(seeds.addresses)
+            return _addresses.may_be_away(voters, strangers)
+        # Before it has heard its cluster, only a rehearsal is a sign that this still runs.
+        rehearses = any(not ancestor.same_cluster for node in strangers.values() for ancestor in node.ancestors)
+        return rehearses and _addresses.may_be_away(known, strangers, silent=known)
 
     def _witnesses(self, addresses: list[str], timeout: float) -> Steps[dict[str, admin_pb2.NodeStatus]]:
         """The status of each that answers. The client may move to the history of one."""

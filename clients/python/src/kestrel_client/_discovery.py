@@ -3,12 +3,11 @@
 import math
 import time
 
-from ._addresses import cluster_of, descends, is_of, one_cluster
+from ._addresses import cluster_of, descends, implied_cluster, is_of, may_be_away
 from ._errors import Invalid
 from ._hosts import address_of, hosts_of
 from ._proto.admin_pb2 import NodeStatus, StatusRequest
 from ._steps import Budget, Call, Calls, Metadata, Setback, Steps
-from ._unheard import Unheard
 
 # How long after the first reply a silent address holds up a client whose addresses do not name their cluster. If that
 # reply is prompt, this fits into one attempt.
@@ -36,7 +35,7 @@ def statuses(
 
 
 class Discovery:
-    """If the addresses do not name their cluster, every host of each is heard, and all must be of one."""
+    """Without an id there must be only one address. Every host of it is heard, and all must be of one cluster."""
 
     def __init__(self, name: str | None, seeds: list[str], history: str | None) -> None:
         self._name = name
@@ -63,17 +62,14 @@ class Discovery:
             raise Setback("; ".join(f"{address}: {outcome}" for address, outcome in outcomes.items()))
         # The waits of several calls add up, or short ones would never get past a lost machine.
         self._wait_until = min(self._wait_until, min(replied_at, default=started) + _SILENCE_SECONDS)
-        cluster = self._name or one_cluster(nodes)
+        silent = not resolved or (len(nodes) < len(outcomes) and ended - started > timeout / 2)
+        waits = silent and ended < self._wait_until
+        cluster = self._name or (None if waits else implied_cluster(self._seeds, nodes))
         own = {address: node for address, node in nodes.items() if cluster and self._is_own(cluster, node, nodes)}
         ready = [address for address, node in own.items() if node.ready]
-        silent = not resolved or (len(nodes) < len(outcomes) and ended - started > timeout / 2)
-        if silent and ended < self._wait_until and not (self._name and ready):
+        if waits and not ready:
             budget.note_failure(ended - began)
             raise Setback("not every address has answered yet")
-        unheard = Unheard(self._seeds, nodes, self._silent)
-        if cluster and not self._name and (doubt := unheard.doubt_about(cluster)):
-            budget.note_failure(ended - began)
-            raise Setback(doubt)
         if ready:
             # One that has yet to hear of a vouch has fewer ancestors.
             best = max(ready, key=lambda address: len(own[address].ancestors))
@@ -88,7 +84,7 @@ class Discovery:
                 wanted = f"{cluster} with the history {self._history}" if self._history else cluster
                 found = f"{address} is of the cluster {cluster_of(node)}, and has the history {node.history}"
                 why = f"no node of the cluster {wanted} answers. {found}"
-                if unheard.may_hide_the_named_cluster():
+                if may_be_away(self._seeds, nodes, self._silent):
                     budget.note_failure(ended - began)
                     raise Setback(why)
                 raise Invalid("OTHER_HISTORY", "addresses", why)

@@ -8,7 +8,6 @@ import io.kestrel.model.ClusterId;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the cluster that a new client is for, before any call is sent. If the addresses name it, the first of its nodes that
- * is ready settles that. Otherwise every address is heard, with each host of its name, and all must be of one cluster.
- * {@link Unheard} says whether those that give no answer leave that in doubt.
+ * is ready settles that. Otherwise there must be only one, and every host of its name is heard. All must be of one cluster.
  */
 final class Discovery {
     static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
@@ -139,17 +137,9 @@ final class Discovery {
         if (!allHeard && given.cluster() == null) return;
         try {
             cluster = given.cluster() != null ? given.cluster() : clusterAtTheGivenAddresses();
-        } catch (InvalidRequestException several) {
-            report(several);
+        } catch (InvalidRequestException unnamed) {
+            report(unnamed);
             return;
-        }
-        if (given.cluster() == null && cluster != null) {
-            String doubt = unheard().doubtAbout(cluster).orElse(null);
-            if (doubt != null) {
-                cluster = null;
-                report(Failures.unavailable(doubt));
-                return;
-            }
         }
         List<NodeStatus> own = answers.values().stream().filter(this::isOwn).toList();
         NodeStatus ready = own.stream()
@@ -169,10 +159,10 @@ final class Discovery {
         if (allHeard) report(whyNoneServes());
     }
 
-    private Unheard unheard() {
+    private boolean mayBeAway() {
         Set<String> silent = new HashSet<>(silences.among(given.addresses()));
         names.forEach(name -> silent.addAll(name.silent()));
-        return Unheard.among(given.addresses(), answersAtTheGivenAddresses(), silent);
+        return AddressList.mayBeAway(given.addresses(), answersAtTheGivenAddresses(), silent);
     }
 
     private Map<String, NodeStatus> answersAtTheGivenAddresses() {
@@ -189,7 +179,7 @@ final class Discovery {
         boolean onlyStoppedReplicas =
                 seeds.values().stream().allMatch(node -> node.role() == NodeStatus.Role.REPLICA && !node.ready());
         if (onlyStoppedReplicas) seeds.putAll(answers);
-        return ClusterId.ofAll(seeds).orElse(null);
+        return given.impliedCluster(seeds).orElse(null);
     }
 
     private boolean isOwn(NodeStatus node) {
@@ -223,7 +213,7 @@ final class Discovery {
                             answer.getKey(),
                             ClusterId.of(node).orElse(null),
                             node.history());
-            return unheard().mayHideTheNamedCluster()
+            return mayBeAway()
                     ? Failures.unavailable(why)
                     : new InvalidRequestException(new Invalid(Invalid.Kind.OTHER_HISTORY, "addresses", why));
         }

@@ -47,8 +47,8 @@ public final class KestrelClient implements AutoCloseable {
     }
 
     /**
-     * Takes the {@code host:port} of one or more nodes, and finds the rest. Connects in the background. A list that names its
-     * cluster, as {@code ID@host:port,host:port}, never leads to another.
+     * Takes {@code ID@host:port,host:port}, as {@code kestrel status} prints it, and finds the other nodes. Connects in the
+     * background. One address needs no id. With several and no id, every call is Invalid, and says which list to give.
      */
     public static KestrelClient connect(String... addresses) {
         return builder(List.of(addresses)).build();

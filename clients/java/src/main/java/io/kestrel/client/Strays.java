@@ -1,9 +1,9 @@
 package io.kestrel.client;
 
+import io.kestrel.model.AddressList;
 import io.kestrel.model.ClusterId;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
-import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,10 +106,13 @@ final class Strays {
                 .filter(node -> node.member && node.voter)
                 .map(node -> node.address)
                 .toList();
-        if (!voters.isEmpty()) return Unheard.among(voters, strangers, Set.of()).mayHideTheNamedCluster();
-        Unheard seeds =
-                Unheard.among(route.nodes().stream().map(node -> node.address).toList(), heard, Set.of());
-        return seeds.besideARehearsal() && !seeds.addresses().isEmpty();
+        if (!voters.isEmpty()) return AddressList.mayBeAway(voters, strangers, Set.of());
+        // Before it has heard its cluster, only a rehearsal is a sign that this still runs.
+        boolean rehearses = strangers.values().stream()
+                .flatMap(node -> node.ancestors().stream())
+                .anyMatch(each -> !each.sameCluster());
+        List<String> all = route.nodes().stream().map(node -> node.address).toList();
+        return rehearses && AddressList.mayBeAway(all, strangers, Set.copyOf(all));
     }
 
     private boolean isOwnVoter(NodeStatus status) {

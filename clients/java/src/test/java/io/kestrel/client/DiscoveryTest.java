@@ -104,11 +104,23 @@ class DiscoveryTest {
         assertThat(sell(client)).isInstanceOf(Invalid.class);
     }
 
-    @Test
-    void aSilentAddressHoldsUpOnlyTheStart() {
-        stranger.frozen = true;
+    /** Which of the two is meant, and whether the other is paused or stopped, the client cannot tell. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void severalAddressesNeedTheIdThoughOnlyOneAnswers(boolean isPaused) {
+        if (isPaused) mine.frozen = true;
+        else mine.kill();
 
-        assertThat(sell(connect(both))).isInstanceOf(Committed.class);
+        assertThat(sell(connect(both)))
+                .isInstanceOfSatisfying(
+                        Invalid.class,
+                        invalid -> assertThat(invalid.message())
+                                .endsWith("answers at " + stranger.address + ", give " + other.history + "@" + both));
+    }
+
+    @Test
+    void oneAddressNeedsNoIdThoughItIsGivenTwice() {
+        assertThat(sell(connect(mine.address + "," + mine.address))).isInstanceOf(Committed.class);
     }
 
     @Test

@@ -39,7 +39,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
         try (LocalCluster other = LocalCluster.start(singleNode())) {
             LocalNode stranger = other.leader();
             String stray = stranger.spec().grpc();
-            String both = stray + "," + String.join(",", cluster.addresses());
+            String both = stray + "," + String.join(",", cluster.bareAddresses());
             UUID own = historyOf(cluster.nodes);
 
             client.connect(List.of(both)).expect("connected");
@@ -82,15 +82,16 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
                 DrivenClient late = clientOf(named);
                 // Longer than any client waits for a silent address.
                 Duration pause = Duration.ofSeconds(8);
-                var calls = Stream.of(clientOf(bare).append(sale()), late.append(sale()), client.read(Query.ALL))
+                var calls = Stream.of(late.append(sale()), client.read(Query.ALL))
                         .map(call -> call.timeout(pause).start())
                         .toList();
-                for (String list : List.of(bare, named)) {
-                    CommandRun.of("append", "SeatSold", "--connect", list, "--timeout", "2")
-                            .endedWith(ExitCode.UNAVAILABLE);
-                    CommandRun.of("member", "list", "--connect", list, "--timeout", "2")
-                            .endedWith(ExitCode.UNAVAILABLE);
-                }
+                clientOf(bare).append(sale()).expect("invalid");
+                CommandRun.of("append", "SeatSold", "--connect", bare, "--timeout", "120")
+                        .endedWith(ExitCode.INVALID);
+                CommandRun.of("append", "SeatSold", "--connect", named, "--timeout", "2")
+                        .endedWith(ExitCode.UNAVAILABLE);
+                CommandRun.of("member", "list", "--connect", named, "--timeout", "2")
+                        .endedWith(ExitCode.UNAVAILABLE);
                 calls.forEach(call -> call.join().is("refused"));
                 rest.forEach(LocalNode::resume);
 
@@ -103,10 +104,17 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
     }
 
     @Scenario
-    void aListWithNoIdWorksThoughNothingListensAtMostOfItsAddresses() {
-        client.connect(List.of("127.0.0.1:1", "127.0.0.2:1", cluster.addresses().getFirst()))
-                .expect("connected");
-        client.append(sale()).expect("committed");
+    void severalAddressesNeedTheIdThoughOnlyOneClusterAnswers() {
+        String bare = "127.0.0.1:1,127.0.0.2:1," + cluster.bareAddresses().getFirst();
+        String named = historyOf(cluster.nodes) + "@" + bare;
+
+        client.connect(List.of(bare)).expect("connected");
+        assertThat(client.append(sale()).expect("invalid").text("message")).endsWith(named);
+        client.read(ofSeat).expect("invalid").has("kind", "MALFORMED");
+        client.subscribe(ofSeat, 0).first().is("invalid");
+        assertThat(cluster.log(ofSeat)).isEmpty();
+
+        clientOf(named).append(sale()).expect("committed");
     }
 
     @Scenario
@@ -198,7 +206,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             LocalNode base = own.leader();
             LocalNode laggard = own.allBut(base).getFirst();
             laggard.kill();
-            client.connect(own.grpcAddresses()).expect("connected");
+            client.connect(own.addressList()).expect("connected");
             Subscribed subscription = client.subscribe(Query.ALL, 0);
             client.append(sale()).expect("committed");
             reaches(subscription, 1);
@@ -233,7 +241,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             rolledBack.forEach(node -> Folders.copy(node.dataDir(), snapshotOf(node)));
             rest.forEach(LocalNode::start);
             rest.forEach(LocalNode::awaitReady);
-            client.connect(own.grpcAddresses()).expect("connected");
+            client.connect(own.addressList()).expect("connected");
             Subscribed subscription = client.subscribe(Query.ALL, 0);
             client.append(sale()).expect("committed").has("last", 2);
             reaches(subscription, 1, 2);
@@ -266,7 +274,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
 
     /** Clients that have come to know the whole log, each in one way only. */
     private List<DrivenClient> witnessesOf(LocalCluster own, long... positions) {
-        String list = String.join(",", own.grpcAddresses());
+        String list = String.join(",", own.addressList());
         DrivenClient reader = clientOf(list);
         DrivenClient subscriber = clientOf(list);
         reader.read(ofFan).expect("events").has("head", positions.length);

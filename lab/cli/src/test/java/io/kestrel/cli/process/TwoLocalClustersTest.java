@@ -148,6 +148,42 @@ class TwoLocalClustersTest extends RealProcessTest {
     }
 
     @Test
+    void onlyStatusAndInitTakeSeveralAddressesWithNoId() {
+        start(1);
+        String bare = "127.0.0.1:1," + cluster.leader().spec().grpc();
+        String named = cluster.leader().awaitReady().history() + "@" + bare;
+
+        for (String command : List.of(
+                "append SeatSold",
+                "abandon order-1",
+                "read",
+                "read --export",
+                "tail",
+                "top",
+                "verify",
+                "confirm-clock",
+                "rule set once --tag seat:A1 --taken SeatSold --at-most 1",
+                "rule list",
+                "consumer list",
+                "member list",
+                "member add n2 127.0.0.1:1",
+                "member vouch --all",
+                "backup " + dir.resolve("backup"),
+                "bench onsale --scale 0.01 --seconds 1 --reports " + dir.resolve("reports"),
+                "tickets --port 0",
+                "torture --minutes 0.01")) {
+            CommandRun run = CommandRun.of((command + " --connect " + bare).split(" "));
+            assertThat(run.out() + run.err()).as(command).contains(named);
+            run.endedWith(ExitCode.INVALID);
+        }
+        assertThat(logOfEveryNode()).isEmpty();
+
+        assertThat(CommandRun.of("status", "--connect", bare).succeeded().out())
+                .contains(cluster.addressList().getFirst());
+        assertThat(CommandRun.of("init", "--connect", bare).err()).contains("already founded");
+    }
+
+    @Test
     void statusNamesNoLeaderIfItIsGivenTheAddressesOfTwoClusters() {
         start(3);
         String all = String.join(",", cluster.grpcAddresses());
@@ -229,7 +265,7 @@ class TwoLocalClustersTest extends RealProcessTest {
     void nodesThatWaitToJoinAClusterCountAsItsOwnAndHoldUpNoRule() {
         start(1);
         for (int i = 0; i < 2; i++) cluster.addNode().await("it to answer", _ -> true);
-        String all = String.join(",", cluster.grpcAddresses());
+        String all = String.join(",", cluster.addressList());
 
         // Each begins at a node that it picks at random.
         for (int i = 0; i < 12; i++)
@@ -245,7 +281,8 @@ class TwoLocalClustersTest extends RealProcessTest {
             String n1 = cluster.node("n1").spec().grpc();
 
             for (LocalNode other : List.of(cluster.node("n2"), cluster.node("n3"))) {
-                String all = String.join(",", dead, n1, other.spec().grpc());
+                String all = String.join(",", cluster.named(List.of(dead.split(",", -1)))) + "," + n1 + ","
+                        + other.spec().grpc();
                 CommandRun.of("append", "SeatSold", "--connect", all, "--timeout", "120")
                         .succeeded();
             }

@@ -12,7 +12,6 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.TreeStatus;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.model.Unheard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +52,8 @@ record ClusterProbe(
 
     /** For a command that acts on what it finds. */
     static ClusterProbe ofOneCluster(ConnectOptions connection) {
-        return of(connection).unlessRefused();
+        return of(connection, connection.running(), connection.timeoutOr(TIMEOUT))
+                .unlessRefused();
     }
 
     /**
@@ -68,8 +68,14 @@ record ClusterProbe(
                 .unlessRefused();
     }
 
-    static ClusterProbe of(ConnectOptions connection) {
-        return of(connection, connection.running(), connection.timeoutOr(TIMEOUT));
+    /** For {@code status}, which is how an operator learns the id. */
+    static ClusterProbe ofWhoeverAnswers(ConnectOptions connection) {
+        return of(
+                connection.running(),
+                false,
+                connection.addresses(),
+                connection.credentials(),
+                connection.timeoutOr(TIMEOUT));
     }
 
     /** The cluster that has just been founded there, whatever the addresses named before. */
@@ -83,15 +89,16 @@ record ClusterProbe(
     }
 
     private static ClusterProbe of(ConnectOptions connection, AddressList given, Duration timeout) {
-        return of(given, connection.addresses(), connection.credentials(), timeout);
+        return of(given, connection.needsId(), connection.addresses(), connection.credentials(), timeout);
     }
 
     static ClusterProbe of(AddressList given, Credentials credentials) {
-        return of(given, given.addresses(), credentials, TIMEOUT);
+        return of(given, true, given.addresses(), credentials, TIMEOUT);
     }
 
     /** @param listed includes the given addresses. The others are shown, but not asked. */
-    private static ClusterProbe of(AddressList given, List<String> listed, Credentials credentials, Duration timeout) {
+    private static ClusterProbe of(
+            AddressList given, boolean needsId, List<String> listed, Credentials credentials, Duration timeout) {
         Map<String, Optional<NodeStatus>> answers = new LinkedHashMap<>();
         listed.forEach(address -> answers.put(address, Optional.empty()));
         ClusterId cluster = given.cluster();
@@ -106,32 +113,22 @@ record ClusterProbe(
                 try {
                     if (cluster == null) {
                         Map<String, NodeStatus> all = withHosts(answers, hosts, silent);
-                        cluster = ClusterId.ofAll(all).orElse(null);
-                        Unheard unheard = Unheard.among(given.addresses(), all, silent);
-                        if (cluster != null && unheard.doubtAbout(cluster).orElse(null) instanceof String doubt)
-                            return new ClusterProbe(
-                                    null,
-                                    answers,
-                                    Map.of(),
-                                    excuses,
-                                    "The addresses name no cluster, and " + doubt + ".",
-                                    true);
+                        cluster = (needsId ? given.impliedCluster(all) : ClusterId.ofAll(all)).orElse(null);
                     }
-                } catch (InvalidRequestException several) {
+                } catch (InvalidRequestException unnamed) {
                     return new ClusterProbe(
                             null,
                             answers,
                             Map.of(),
                             excuses,
-                            "The addresses " + several.answer().message() + ".",
+                            "The addresses " + unnamed.answer().message() + ".",
                             false);
                 }
                 probe = within(
                         cluster,
                         answers,
                         excuses,
-                        () -> Unheard.among(given.addresses(), withHosts(answers, hosts, silent), silent)
-                                .mayHideTheNamedCluster());
+                        () -> AddressList.mayBeAway(given.addresses(), withHosts(answers, hosts, silent), silent));
                 next = probe.refusal == null ? probe.notYetAsked() : probe.votersBehind(hosts);
             } while (!next.isEmpty());
         }

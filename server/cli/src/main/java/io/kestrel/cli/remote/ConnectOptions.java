@@ -6,19 +6,14 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.ClusterFile;
-import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.cli.local.RunningNodes;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.Credentials;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
-import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.AddressList;
-import io.kestrel.model.ClusterId;
-import io.kestrel.model.StartupException;
 import io.kestrel.model.UnavailableException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +40,7 @@ public final class ConnectOptions {
             split = ",",
             defaultValue = "${env:KESTREL_CONNECT}",
             description =
-                    "The gRPC address of any node, or of several. With the cluster's ID, no other cluster is used. Default: $KESTREL_CONNECT, else the cluster in ./data, else 127.0.0.1:50051.")
+                    "The cluster's ID and gRPC addresses, as 'status' prints them. One address needs no ID. Default: $KESTREL_CONNECT, else the cluster in ./data, else 127.0.0.1:50051.")
     @Nullable
     List<String> given;
 
@@ -59,6 +54,18 @@ public final class ConnectOptions {
 
     @Mixin
     ClientSecurity security = new ClientSecurity();
+
+    private boolean isFounding;
+
+    /** For {@code init}: the operator has no id before it ends, though a run that broke off may have left one. */
+    void allowNoId() {
+        isFounding = true;
+    }
+
+    /** A folder says which nodes are meant without one. */
+    boolean needsId() {
+        return !isFounding && localFolder().isEmpty();
+    }
 
     /** For a cluster that 'up' started, its own admin's. */
     public Credentials credentials() {
@@ -124,24 +131,8 @@ public final class ConnectOptions {
                             .formatted(folder, folder));
         }
         return new AddressList(
-                clusterIn(folder, cluster, running),
+                cluster.idOnDisks(folder, running).orElse(null),
                 running.stream().map(ClusterFile.Node::grpc).toList());
-    }
-
-    /** Null before the founding. It is also null while the disks differ, and the nodes must then prove to be one cluster. */
-    private static @Nullable ClusterId clusterIn(Path folder, ClusterFile cluster, List<ClusterFile.Node> nodes) {
-        Set<UUID> histories = new HashSet<>();
-        for (ClusterFile.Node node : nodes) {
-            if (NodeSpec.isReplica(node.id())) continue;
-            try {
-                UUID history = DataFolder.inspect(folder.resolve(node.id()), cluster.cluster(), node.id())
-                        .history();
-                if (history != null) histories.add(history);
-            } catch (StartupException | UncheckedIOException unusable) {
-                // Its own node will not serve from it either.
-            }
-        }
-        return histories.size() == 1 ? new ClusterId(histories.iterator().next()) : null;
     }
 
     /** The addresses of a local cluster's nodes that do not run. */
@@ -168,9 +159,11 @@ public final class ConnectOptions {
 
     /** @param history the one that the user's positions belong to, if it was given */
     KestrelClient open(@Nullable UUID history) {
-        var client = KestrelClient.builder(List.of(running().toString()))
-                .credentials(credentials())
-                .timeout(timeout());
+        AddressList list = running();
+        if (list.cluster() == null && list.addresses().size() > 1 && !needsId())
+            list = new AddressList(ClusterProbe.ofOneCluster(this).cluster(), list.addresses());
+        var client =
+                KestrelClient.builder(list.parts()).credentials(credentials()).timeout(timeout());
         return (history == null ? client : client.history(history)).build();
     }
 

@@ -27,6 +27,7 @@ public final class InitCommand implements Runnable {
 
     @Override
     public void run() {
+        connection.allowNoId();
         new AdminCall(connection, output).askAnyNode("founding the cluster", admin -> report(admin.found()));
     }
 

@@ -46,7 +46,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ClusterProbe probe = ClusterProbe.of(connection);
+        ClusterProbe probe = ClusterProbe.ofWhoeverAnswers(connection);
         // If the addresses lead to two clusters, every node is shown, but no leader counts.
         Optional<ClusterProbe> own = probe.refusal() == null ? Optional.of(probe) : Optional.empty();
         output.result(() -> describe(probe), () -> toJson(probe, own.flatMap(ClusterProbe::bestInformed)));
