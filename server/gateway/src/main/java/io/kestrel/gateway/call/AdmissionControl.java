@@ -48,6 +48,7 @@ public final class AdmissionControl {
     public static final int LARGE_REQUEST_BYTES = 64 << 10;
 
     private static final int LAST_PART = 64;
+    private static final int RESERVE_PART = 8;
     private static final Duration RETRY_AFTER = Duration.ofMillis(100);
     // They have no stack traces, so one of each will do.
     private static final UnavailableException NO_ROOM =
@@ -60,6 +61,9 @@ public final class AdmissionControl {
     private final CallSampler sampler;
     /** For frames on their way in or out. They lie outside the heap, and no load of requests may leave them without room. */
     private final MemoryAccount buffers;
+
+    /** For {@link VitalCalls}, once other requests have taken their room. */
+    private final MemoryAccount reserve;
 
     private final Groups anonymous;
     /** Weak, so that a revoked token's entry goes with its last call. */
@@ -86,12 +90,17 @@ public final class AdmissionControl {
             MemoryAccount.Group spare,
             MemoryAccount.Group connections,
             MemoryAccount.Group requests,
+            MemoryAccount.Group reserve,
             MemoryAccount.Group streams,
             MemoryAccount.Group buffers) {
 
         Client.Shares newShares() {
             return new Client.Shares(
-                    connections.newShare(), requests.newShare(), streams.newShare(), buffers.newShare());
+                    connections.newShare(),
+                    requests.newShare(),
+                    reserve.newShare(),
+                    streams.newShare(),
+                    buffers.newShare());
         }
     }
 
@@ -106,6 +115,7 @@ public final class AdmissionControl {
         this.memory = store.memory();
         this.sampler = store.sampler();
         this.buffers = new MemoryAccount(memory.totalBytes(), 0);
+        this.reserve = new MemoryAccount(memory.totalBytes() / RESERVE_PART, 0);
         this.anonymous = newGroups(false);
         this.pages = new PagePool(memory.newGroup(false));
         long ownClient = clients.incrementAndGet();
@@ -170,6 +180,7 @@ public final class AdmissionControl {
                 memory.newGroup(false),
                 memory.newGroup(false),
                 memory.newGroup(writes),
+                reserve.newGroup(false),
                 memory.newGroup(false),
                 buffers.newGroup(false));
     }
@@ -215,7 +226,7 @@ public final class AdmissionControl {
     }
 
     public long bytesInFlight() {
-        return memory.usedBytes();
+        return memory.usedBytes() + reserve.usedBytes();
     }
 
     public long bufferBytes() {

@@ -42,7 +42,6 @@ import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -55,7 +54,6 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,13 +76,6 @@ public final class Call {
     private static final int STREAM_BYTES = 6 << 10;
     /** The node keeps each tag and type of a subscription in a table. */
     private static final int SUBSCRIBED_NAME_BYTES = 128;
-
-    /** A worker that is refused this begins on nothing, and is taken for dead. Its receives have spent the rate. */
-    private static final Pattern CONFIRMATION =
-            Pattern.compile("kestrel\\.v1\\.Consumers/Confirm|POST /v1/consumers/[^/]+/confirm");
-
-    /** A client that is refused these takes the node for dead. */
-    private static final Set<String> FREE_OF_RATE = Set.of("kestrel.v1.Admin/Status", "grpc.health.v1.Health/Check");
 
     private final AdmissionControl admission;
     private final MemoryAccount.Share streams;
@@ -141,8 +132,9 @@ public final class Call {
             return;
         }
         caller.charge().retain();
-        Thread worker =
-                admission.newThread(() -> run(work), () -> run(() -> onShed.accept(AdmissionControl.waitedTooLong())));
+        Runnable ifLate =
+                VitalCalls.include(permit.call()) ? work : () -> onShed.accept(AdmissionControl.waitedTooLong());
+        Thread worker = admission.newThread(() -> run(work), () -> run(ifLate));
         thread = worker;
         worker.start();
     }
@@ -173,9 +165,7 @@ public final class Call {
     /** Makes a shutdown wait for the answer. To be called before {@link #start}. */
     public void admit() {
         permit.require();
-        if (!FREE_OF_RATE.contains(permit.call())
-                && !CONFIRMATION.matcher(permit.call()).matches())
-            permit.token().spendRequest();
+        if (!VitalCalls.include(permit.call())) permit.token().spendRequest();
         admission.admit();
         admitted.set(true);
     }

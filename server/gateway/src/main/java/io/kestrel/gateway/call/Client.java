@@ -39,10 +39,11 @@ public final class Client extends ChannelInboundHandlerAdapter {
     private static final int GRACES_FOR_AN_ANSWER = 3;
 
     /** What stays open is apart from the requests, so that no crowd of idle clients or subscribers can get one refused. */
-    record Shares(Share connections, Share requests, Share streams, Share buffers) {
+    record Shares(Share connections, Share requests, Share reserve, Share streams, Share buffers) {
         void close() {
             connections.close();
             requests.close();
+            reserve.close();
             streams.close();
             buffers.close();
         }
@@ -120,6 +121,13 @@ public final class Client extends ChannelInboundHandlerAdapter {
 
     public Share requests() {
         return shares.requests();
+    }
+
+    /** @param isVital see {@link VitalCalls} */
+    public Share requests(boolean isVital) {
+        return isVital && shares.reserve().roomBytes() > shares.requests().roomBytes()
+                ? shares.reserve()
+                : shares.requests();
     }
 
     Share streams() {

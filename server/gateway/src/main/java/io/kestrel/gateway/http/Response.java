@@ -82,6 +82,11 @@ final class Response {
         finish();
     }
 
+    /** Whether its status lays the blame on the node. */
+    boolean isAFailure() {
+        return status.code() >= HttpResponseStatus.INTERNAL_SERVER_ERROR.code();
+    }
+
     /** A caller that is refused must then not keep its connection. */
     void closeIfRefused() {
         closesIfRefused = true;

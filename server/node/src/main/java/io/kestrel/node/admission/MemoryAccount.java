@@ -92,8 +92,13 @@ public final class MemoryAccount {
             return closed;
         }
 
+        /** The most that it could add, and still hold no more than its group has room for. */
+        public long roomBytes() {
+            return Math.floorDiv(group.roomBytes() - heldBytes.get(), 2);
+        }
+
         boolean hasRoomFor(long bytes) {
-            return heldBytes.get() + bytes <= group.roomBytes() - bytes;
+            return bytes <= roomBytes();
         }
 
         void add(long bytes) {
