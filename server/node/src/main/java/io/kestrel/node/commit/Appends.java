@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.Batch;
@@ -81,12 +82,14 @@ public final class Appends implements AutoCloseable {
 
         Answers answers =
                 new Answers(consensus, state.applied(), workers.reads(), workers.failures(), turns, workers.verdicts());
+        DelayHost delays = clock.forDelays();
         this.commitLoop = new CommitLoop(
                 tuning,
                 consensus,
                 state.applied(),
                 state.indexed(),
                 clock,
+                delays,
                 answers,
                 this::tryToCatchUp,
                 this::resolveAgain,
@@ -108,11 +111,10 @@ public final class Appends implements AutoCloseable {
         this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
 
         this.followUps = new FollowUpTimer(
-                new FollowUpTools(state, memory, crossCheck, workers, clock::outages),
+                new FollowUpTools(state, memory, crossCheck, workers),
                 new LargerLeaderSearch(consensus, network.self().id()),
                 this::followUpStep,
-                writableFormat,
-                clock::millis,
+                delays,
                 commitLoop::signal);
 
         state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
@@ -200,7 +202,7 @@ public final class Appends implements AutoCloseable {
     /** This epoch's, which is made when it is first asked for. Null unless this node leads. */
     public @Nullable Dealer dealer(Dealer.Host host) {
         return commitLoop.epochs().current() instanceof Epoch epoch
-                ? epoch.dealer(() -> new Dealer(host, host.state().applied().head(), commitLoop::signal))
+                ? epoch.dealer(() -> new Dealer(host, host.state().applied().head(), epoch.delays, commitLoop::signal))
                 : null;
     }
 

@@ -7,7 +7,7 @@ import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.MachineBoot;
-import io.kestrel.node.followup.Outages;
+import io.kestrel.node.delay.previous.Outages;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;

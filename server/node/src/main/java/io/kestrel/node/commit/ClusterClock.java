@@ -1,5 +1,8 @@
 package io.kestrel.node.commit;
 
+import java.util.function.LongSupplier;
+import io.kestrel.node.delay.ElapsedWatch;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
@@ -8,7 +11,7 @@ import io.kestrel.log.io.MachineBoot;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
-import io.kestrel.node.followup.Outages;
+import io.kestrel.node.delay.previous.Outages;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
 import java.io.UncheckedIOException;
@@ -59,6 +62,7 @@ public final class ClusterClock implements AutoCloseable {
     private final PeerNetwork network;
     private final ClockReadings readings;
     private final TimeLeaps leaps = new TimeLeaps();
+    private final DelayHost forDelays;
     private final Loop loop;
 
     /** Apart, so that a hung disk does not stop the readings. */
@@ -88,6 +92,7 @@ public final class ClusterClock implements AutoCloseable {
 
     public ClusterClock(
             InstantSource own,
+            LongSupplier delayNanos,
             Path dataFolder,
             AppliedLog applied,
             Consensus consensus,
@@ -100,6 +105,7 @@ public final class ClusterClock implements AutoCloseable {
         this.network = network;
         this.onFatal = onFatal;
         readings = new ClockReadings(() -> applied.head().timestampMillis());
+        forDelays = new DelayHost(new ElapsedWatch(delayNanos), () -> Math.max(millis(), applied.head().timestampMillis()), consensus::writableFormat, this::outages, this::outagesSoFar);
         loop = new Loop("clock", this::round, onFatal);
         saving = new Loop("clock-file", this::save, onFatal);
     }
@@ -172,16 +178,19 @@ public final class ClusterClock implements AutoCloseable {
         return compared;
     }
 
+    DelayHost forDelays() {
+        return forDelays;
+    }
+
     /** Null until it is known whether this process began after one. */
-    @Nullable
-    Outages outages() {
+    private @Nullable Outages outages() {
         if (!knowsTheOutages) return null;
         noteLeap();
         return file.outages();
     }
 
     /** Just after a start, one may still be missing. */
-    public Outages outagesSoFar() {
+    private Outages outagesSoFar() {
         return outages() instanceof Outages all ? all : file.outages();
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.DelayHost;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
@@ -104,6 +105,7 @@ final class CommitLoop implements AutoCloseable {
             AppliedLog applied,
             IndexedLog indexed,
             ClusterClock clock,
+            DelayHost delays,
             Answers answers,
             Predicate<PendingAppend> tryToCatchUp,
             Consumer<PendingAppend> resolveAgain,
@@ -121,7 +123,7 @@ final class CommitLoop implements AutoCloseable {
         this.order = new OrderGate(inbox::putBack);
         this.proposer = new Proposer(consensus, onFatal);
         this.loop = new Loop("commit", this::turn, onFatal);
-        this.epochs = new Epochs(consensus, applied, answers, deadlines, loop::wake);
+        this.epochs = new Epochs(consensus, applied, answers, delays, deadlines, loop::wake);
         loop.start();
     }
 
@@ -244,9 +246,7 @@ final class CommitLoop implements AutoCloseable {
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
                     .add(new Round.Decided(pending, verdict, epoch));
         }
-        if (epoch.followUps.takesPartInRound(epoch.tip))
-            epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, consensus.writableFormat(), draft);
-        if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
+        addDelayedWork(epoch, sequencer);
         epoch.rules = sequencer.rules();
         // A batch costs the same hand-overs and syncs whatever its size, so under load the next one gathers.
         dueNanos = System.nanoTime()
@@ -256,6 +256,17 @@ final class CommitLoop implements AutoCloseable {
         if (!draft.isEmpty()) provisional.addAll(certain);
         else if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
         if (!provisional.isEmpty() || !draft.isEmpty()) propose(epoch, sequencer, provisional);
+    }
+
+    /** The clock's reading comes last, since both follow-ups and consumers may need it in their batch. */
+    private void addDelayedWork(Epoch epoch, Sequencer sequencer) {
+        if (epoch.followUps.isLoaded()) epoch.delays.measureIfPossible(epoch.tip, epoch.followUps.mayHavePending());
+        boolean hasFollowUps = epoch.followUps.takesPartInRound(epoch.tip);
+        if (hasFollowUps)
+            epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, consensus.writableFormat(), draft);
+        if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
+        if (hasFollowUps || epoch.delays.wantsToLog())
+            epoch.delays.endRound(epoch.tip, draftMillis(epoch), epoch.followUps.mayHavePending(), draft::add);
     }
 
     private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {
@@ -344,6 +355,7 @@ final class CommitLoop implements AutoCloseable {
         int plainBytes = draft.sizeBytes();
         Batch batch = draft.seal(epoch.tip, epoch.term, draftMillis(epoch), consensus.writableFormat());
         epoch.moveTo(batch.head(), sequencer);
+        epoch.delays.onSealed(batch.head());
         if (epoch.dealer() instanceof Dealer dealer) dealer.onSealed(batch.head());
         check(
                 epoch.tip.position() == sequencer.tip(),

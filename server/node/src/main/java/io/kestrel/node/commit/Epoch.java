@@ -1,5 +1,7 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.DelayHost;
+import io.kestrel.node.delay.DelayClock;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
@@ -32,6 +34,7 @@ final class Epoch {
     final long term;
     final InFlight inFlight;
     final Waitlist waitlist = new Waitlist();
+    final DelayClock delays;
     final FollowUpStep followUps;
     ChainHead tip;
 
@@ -46,11 +49,12 @@ final class Epoch {
     private volatile boolean ended;
     private volatile @Nullable Dealer dealer;
 
-    Epoch(long term, ChainHead applied, Answers answers) {
+    Epoch(long term, ChainHead applied, Answers answers, DelayHost delayHost) {
         this.term = term;
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
-        this.followUps = new FollowUpStep(applied, waitlist, () -> rules);
+        this.delays = new DelayClock(delayHost, applied);
+        this.followUps = new FollowUpStep(applied, delays, waitlist, () -> rules);
     }
 
     /** No later than when a batch that is not the next of its own is applied, and before a confirmation can cover that batch. */
@@ -74,7 +78,7 @@ final class Epoch {
 
     /** Whether a batch is wanted although no append waits. */
     boolean hasWork() {
-        return followUps.hasWork(tip) || (dealer instanceof Dealer running && running.hasChanges());
+        return followUps.hasWork(tip) || delays.wantsToLog() || (dealer instanceof Dealer running && running.hasChanges());
     }
 
     boolean hasEnded() {

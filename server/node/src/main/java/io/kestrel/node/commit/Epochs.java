@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.state.AppliedLog;
@@ -21,16 +22,18 @@ final class Epochs {
     private final Consensus consensus;
     private final AppliedLog applied;
     private final Answers answers;
+    private final DelayHost delays;
     private final Deadlines deadlines;
     private final Runnable onChange;
     private volatile long leadingTerm = NOT_LEADING;
     private volatile @Nullable Epoch current;
     private @Nullable Epoch previous;
 
-    Epochs(Consensus consensus, AppliedLog applied, Answers answers, Deadlines deadlines, Runnable onChange) {
+    Epochs(Consensus consensus, AppliedLog applied, Answers answers, DelayHost delays, Deadlines deadlines, Runnable onChange) {
         this.consensus = consensus;
         this.applied = applied;
         this.answers = answers;
+        this.delays = delays;
         this.deadlines = deadlines;
         this.onChange = onChange;
     }
@@ -82,7 +85,7 @@ final class Epochs {
     /** Should a straggler still slip in behind this, the new epoch's batches do not chain, and it restarts in turn. */
     private synchronized void begin(long term) {
         if (leadingTerm != term || current != null) return;
-        current = new Epoch(term, applied.head(), answers);
+        current = new Epoch(term, applied.head(), answers, delays);
         onChange.run();
     }
 

@@ -1,6 +1,6 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.followup.Outages;
+import io.kestrel.node.delay.previous.Outages;
 
 /**
  * Notices when a step back of the clocks is undone, or a slow clock is outvoted at last. Neither is held back, so the log's time

@@ -1,5 +1,6 @@
 package io.kestrel.node.config;
 
+import java.util.function.LongSupplier;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.model.StartupException;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
  * @param tree whether it is a read replica, and how many of those it feeds
  * @param archive null if the cluster keeps none
  * @param clock stamps events. Nothing else depends on it.
+ * @param delayNanos the monotonic clock that measures the delays of follow-ups
  * @param onFatal hears of a failure after which this node cannot be trusted, and must stop it at once
  */
 public record NodeConfig(
@@ -27,6 +29,7 @@ public record NodeConfig(
         NodeSize size,
         @Nullable ArchiveOptions archive,
         InstantSource clock,
+        LongSupplier delayNanos,
         Consumer<Throwable> onFatal) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeConfig.class);
     private static final int FATAL_EXIT_CODE = 70;
@@ -39,6 +42,7 @@ public record NodeConfig(
                 NodeSize.forThisProcess(),
                 null,
                 InstantSource.system(),
+ System::nanoTime,
                 NodeConfig::halt);
     }
 
@@ -51,31 +55,35 @@ public record NodeConfig(
     }
 
     public NodeConfig withConsensus(ConsensusOptions options) {
-        return new NodeConfig(peer, options, tree, size, archive, clock, onFatal);
+        return new NodeConfig(peer, options, tree, size, archive, clock, delayNanos, onFatal);
     }
 
     public NodeConfig withPeer(PeerOptions options) {
-        return new NodeConfig(options, consensus, tree, size, archive, clock, onFatal);
+        return new NodeConfig(options, consensus, tree, size, archive, clock, delayNanos, onFatal);
     }
 
     public NodeConfig withTree(TreeOptions options) {
-        return new NodeConfig(peer, consensus, options, size, archive, clock, onFatal);
+        return new NodeConfig(peer, consensus, options, size, archive, clock, delayNanos, onFatal);
     }
 
     public NodeConfig withSize(NodeSize newSize) {
-        return new NodeConfig(peer, consensus, tree, newSize, archive, clock, onFatal);
+        return new NodeConfig(peer, consensus, tree, newSize, archive, clock, delayNanos, onFatal);
     }
 
     public NodeConfig withArchive(@Nullable ArchiveOptions options) {
-        return new NodeConfig(peer, consensus, tree, size, options, clock, onFatal);
+        return new NodeConfig(peer, consensus, tree, size, options, clock, delayNanos, onFatal);
     }
 
     public NodeConfig withClock(InstantSource newClock) {
-        return new NodeConfig(peer, consensus, tree, size, archive, newClock, onFatal);
+        return new NodeConfig(peer, consensus, tree, size, archive, newClock, delayNanos, onFatal);
+    }
+
+    public NodeConfig withDelayNanos(LongSupplier nanos) {
+        return new NodeConfig(peer, consensus, tree, size, archive, clock, nanos, onFatal);
     }
 
     public NodeConfig withOnFatal(Consumer<Throwable> handler) {
-        return new NodeConfig(peer, consensus, tree, size, archive, clock, handler);
+        return new NodeConfig(peer, consensus, tree, size, archive, clock, delayNanos, handler);
     }
 
     /** No shutdown hook runs: a polite stop would go on writing to a disk, or from a state, that has just failed. */

@@ -1,5 +1,7 @@
 package io.kestrel.node.consumer;
 
+import io.kestrel.node.delay.StoredDelay;
+import io.kestrel.node.delay.DelayClock;
 import static io.kestrel.index.encoding.TableRows.successor;
 
 import io.kestrel.consensus.wire.Decoder;
@@ -10,7 +12,6 @@ import io.kestrel.index.encoding.Varints;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
-import io.kestrel.node.followup.Outages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,13 +33,13 @@ import org.jspecify.annotations.Nullable;
  * c r call:16           the {@link ChangeAnswer} of a call that had a key
  * c s id:8 h            {@link ConsumerProgress}
  * c s id:8 k tag        the position from which this order key is deferred
- * c s id:8 o start:8    (offset (failures * 2 + held) [writtenMillis delayMillis])*, for the open messages of a page
+ * c s id:8 o start:8    the open messages of a {@linkplain PageRow page}
  * c s id:8 p position:8 last:8 attempts:8 error [duringReplay:8]
  * c s id:8 w            worker:8*, those that are {@linkplain RunningHandlers busy}
  * c t id:8              1, while a deleted consumer's rows are being removed
  * </pre>
  *
- * An offset has 256 added if a delay follows, which takes entry format 5. A leader of format 4 reads no {@code c r} or {@code w} row, and neither
+ * A leader of format 4 reads no {@code c r} or {@code w} row, and neither
  * reads nor writes the id of a replay or what follows that in its row. From format 5, a strict consumer's parked message may be
  * {@linkplain HeldMessages deferred}, and in no page. Its tag may then be {@linkplain OwnKeys its own key}.
  */
@@ -127,39 +128,33 @@ record ConsumerRows(long id) {
     }
 
     /** The open messages of the first page that begins here or later, in order. */
-    List<StateChanges.Entry> page(IndexView view, long from, long nowMillis, Outages outages) {
+    List<StateChanges.Entry> page(IndexView view, long from, DelayClock delays) {
         List<StateChanges.Entry> entries = new ArrayList<>();
         byte[] pages = part('o');
         for (Row row : view.rows(join(pages, bytesOf(from)), endOf(pages), 1)) {
             long start = numberIn(rest(row, pages));
-            for (var in = new Varints.Reader(row.value()); in.hasNext(); ) {
-                long offset = in.next();
-                long state = in.next();
+            for (PageRow.Message message : PageRow.decode(row.value()))
                 entries.add(new StateChanges.Entry(
-                        start + offset % StateChanges.PAGE_POSITIONS,
-                        (int) (state / 2),
-                        state % 2 == 1,
-                        offset < StateChanges.PAGE_POSITIONS
-                                ? OptionalLong.empty()
-                                : readDueNanos(in, nowMillis, outages)));
-            }
+                        start + message.offset(), message.failures(), message.held(), dueNanos(message.delay(), delays)));
         }
         return entries;
     }
 
-    /** Empty if it has passed. A clock that is behind the writer's can only make the delay begin again. */
-    private static OptionalLong readDueNanos(Varints.Reader in, long nowMillis, Outages outages) {
-        long writtenMillis = in.next();
-        long delayMillis = in.next();
-        long dueMillis = outages.measuredDue(writtenMillis, writtenMillis + delayMillis);
-        long leftMillis = Math.min(delayMillis, dueMillis - nowMillis);
+    static boolean isPage(byte[] key) {
+        int kindAt = STATES.length + Long.BYTES;
+        return key.length > kindAt && Arrays.equals(key, 0, STATES.length, STATES, 0, STATES.length) && key[kindAt] == 'o';
+    }
+
+    /** Empty if it has passed. Here and in {@link #stored}, a pause between reading the two clocks only lengthens the delay. */
+    private static OptionalLong dueNanos(@Nullable StoredDelay delay, DelayClock delays) {
+        long leftMillis = delay == null ? 0 : delays.leftOf(delay);
         return leftMillis <= 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMillis));
     }
 
-    private static void writeDueNanos(long dueNanos, long nowMillis, Varints.Writer out) {
-        out.add(nowMillis).add(Math.max(0, TimeUnit.NANOSECONDS.toMillis(dueNanos - System.nanoTime()) + 1));
+    private static StoredDelay stored(long dueNanos, DelayClock delays) {
+        return delays.store(Math.max(0, TimeUnit.NANOSECONDS.toMillis(dueNanos - System.nanoTime()) + 1));
     }
 
     /** Those after a key, up to so much heap, but at least one. */
@@ -207,7 +202,7 @@ record ConsumerRows(long id) {
     }
 
     /** @param keepsDelays whether the cluster writes entry format 5 */
-    StateChanges writer(Consumer<ControlRecord> out, boolean keepsDelays, long nowMillis) {
+    StateChanges writer(Consumer<ControlRecord> out, boolean keepsDelays, DelayClock delays) {
         return new StateChanges() {
             @Override
             public void progress(ConsumerProgress now) {
@@ -232,14 +227,14 @@ record ConsumerRows(long id) {
 
             @Override
             public void page(long start, List<StateChanges.Entry> open) {
-                var value = new Varints.Writer();
+                List<PageRow.Message> messages = new ArrayList<>(open.size());
                 for (StateChanges.Entry entry : open) {
                     boolean hasDelay = keepsDelays && entry.dueNanos().isPresent();
-                    value.add(entry.position() - start + (hasDelay ? StateChanges.PAGE_POSITIONS : 0));
-                    value.add(2L * entry.failures() + (entry.held() ? 1 : 0));
-                    if (hasDelay) writeDueNanos(entry.dueNanos().getAsLong(), nowMillis, value);
+                    messages.add(new PageRow.Message(
+                            (int) (entry.position() - start), entry.failures(), entry.held(),
+                            hasDelay ? stored(entry.dueNanos().getAsLong(), delays) : null));
                 }
-                write(join(part('o'), bytesOf(start)), open.isEmpty() ? null : value.take());
+                write(join(part('o'), bytesOf(start)), open.isEmpty() ? null : PageRow.encode(messages));
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.kestrel.node.consumer;
 
+import io.kestrel.node.delay.DelayClock;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
@@ -16,7 +17,6 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.UnavailableException;
-import io.kestrel.node.followup.Outages;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
@@ -58,22 +58,13 @@ public final class Dealer {
     /** A call that does not wait still gets what a search of this length finds. */
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /**
-     * What the dealer needs of its node.
-     *
-     * @param clockMillis the voters' time, in which one wrong clock is outvoted
-     * @param outages the stretches of that time which do not count towards a delay
-     */
-    public record Host(
-            Consensus consensus,
-            LocalState state,
-            Workers workers,
-            LongSupplier clockMillis,
-            Supplier<Outages> outages) {}
+    /** What the dealer needs of its node. */
+    public record Host(Consensus consensus, LocalState state, Workers workers) {}
 
     private final Lock lock = new ReentrantLock();
     private final Host host;
     private final ChainHead start;
+    private final DelayClock delays;
     private final Runnable wakeCommitLoop;
     private final Loop loop;
     private final ChangeLog changes = new ChangeLog();
@@ -93,9 +84,10 @@ public final class Dealer {
     private boolean owesChanges;
 
     /** @param start a head that the log has reached in this epoch */
-    public Dealer(Host host, ChainHead start, Runnable wakeCommitLoop) {
+    public Dealer(Host host, ChainHead start, DelayClock delays, Runnable wakeCommitLoop) {
         this.host = host;
         this.start = start;
+        this.delays = delays;
         this.wakeCommitLoop = wakeCommitLoop;
         this.loop = new Loop("consumers", this::turn, host.workers().onFatal());
         loop.start();
@@ -115,7 +107,7 @@ public final class Dealer {
                 // Second, so that whoever finds the progress finds the query too.
                 if (before == null)
                     new ConsumerRows(after.id())
-                            .writer(changes::add, false, host.clockMillis().getAsLong())
+                            .writer(changes::add, false, delays)
                             .progress(ConsumerProgress.startingAfter(
                                     definition.after().value()));
                 return 1;
@@ -335,7 +327,7 @@ public final class Dealer {
     private boolean step(IndexView view) {
         boolean more = false;
         try {
-            if (!opened.isDone()) open(view);
+            if (!opened.isDone() && delays.load(view)) open(view);
             sweep(view);
         } catch (RuntimeException failure) {
             host.workers().failures().explain(failure);
@@ -398,8 +390,7 @@ public final class Dealer {
                         consumer,
                         lock,
                         host.state().applied(),
-                        host.clockMillis(),
-                        host.outages(),
+delays,
                         changes,
                         () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS,
                         this::hasNoLoneAttemptOut));

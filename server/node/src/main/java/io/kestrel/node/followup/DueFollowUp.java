@@ -1,5 +1,7 @@
 package io.kestrel.node.followup;
 
+import io.kestrel.node.delay.ElapsedTime;
+import io.kestrel.node.delay.DelayClock;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
@@ -17,33 +19,39 @@ final class DueFollowUp {
     /** Each may cost a read of the disk, which no time limit ends. */
     private static final int MOST_QUICK_NAMES = 256;
 
-    /** With the time at which it first fell due. */
+    /** Its identity: its append's timestamp plus its delay, and its position. */
     final FollowUpTurn turn;
+
+    /** By the {@link DelayClock}. */
+    private final long firstDueMillis;
 
     final int bytes;
     final FlatGroup append;
     /** That of the append that carried it. */
     final String writer;
 
-    private DueFollowUp(FollowUpTurn turn, String writer, byte[] source, int at, int length) {
+    private DueFollowUp(FollowUpTurn turn, long firstDueMillis, String writer, byte[] source, int at, int length) {
         this.writer = writer;
         this.turn = turn;
+        this.firstDueMillis = firstDueMillis;
         this.bytes = length;
         String key = FollowUp.keyOf(turn.dueMillis(), turn.position());
         ByteBuffer message = FollowUpMessage.asAppend(source, at, length, turn.position(), key);
         this.append = FlatGroup.read(message.array(), message.arrayOffset(), message.limit(), true);
     }
 
-    static List<DueFollowUp> allIn(DueRange range, Batch batch) {
+    /** @param reading the batch's, if it has one */
+    static List<DueFollowUp> allIn(DueRange range, Batch batch, @Nullable ElapsedTime reading) {
         List<DueFollowUp> found = new ArrayList<>(range.count());
         // Only an import gives events times of their own, and its ranges hold one follow-up each.
         long timestampMillis = batch.blockAt(range.last()).timestampMillis(range.last());
+        long beganMillis = reading == null ? timestampMillis : reading.millis();
         batch.forEachPart(AppendPart.FOLLOW_UP, (_, last, bytes, at, length) -> {
             if (last < range.first() || last > range.last()) return;
-            long dueMillis = timestampMillis + FollowUpMessage.afterMillis(bytes, at, length);
-            if (dueMillis <= range.dueMillis())
-                found.add(new DueFollowUp(
-                        new FollowUpTurn(dueMillis, last), batch.blockAt(last).writer(last), bytes, at, length));
+            long afterMillis = FollowUpMessage.afterMillis(bytes, at, length);
+            if (beganMillis + afterMillis > range.dueMillis()) return;
+            var turn = new FollowUpTurn(timestampMillis + afterMillis, last);
+            found.add(new DueFollowUp(turn, range.firstDueMillis(), batch.blockAt(last).writer(last), bytes, at, length));
         });
         if (found.size() != range.count())
             throw new DamagedIndexException(
@@ -51,12 +59,12 @@ final class DueFollowUp {
         return found;
     }
 
-    /** Null unless an outage has left some of their delay unmeasured. They are not overdue meanwhile. */
-    static @Nullable FollowUpMove awaitingMeasuredTime(DueRange range, Batch batch, Outages outages, long logMillis) {
-        if (outages.equals(Outages.NONE)) return null;
+    /** Null unless their delay began at a timestamp, and some of the time since was not measured. They are not overdue meanwhile. */
+    static @Nullable FollowUpMove awaitingMeasuredTime(DueRange range, Batch batch, DelayClock clock, long logMillis) {
+        if (!clock.mayPostpone(range.last())) return null;
         long timestampMillis = batch.blockAt(range.last()).timestampMillis(range.last());
-        long dueMillis = outages.measuredDue(
-                timestampMillis, allIn(range, batch).getLast().turn.dueMillis());
+        long dueMillis = clock.measuredDue(
+                timestampMillis, allIn(range, batch, null).getLast().turn.dueMillis());
         if (dueMillis <= logMillis) return null;
         var later = new DueRange(dueMillis, range.first(), range.last(), range.count(), range.bytes());
         return new FollowUpMove.Postpone(later, dueMillis - logMillis);
@@ -71,6 +79,6 @@ final class DueFollowUp {
     }
 
     DueRange asRange() {
-        return DueRange.ofOne(turn.dueMillis(), turn.position(), bytes);
+        return DueRange.ofOne(firstDueMillis, turn.position(), bytes);
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.node.followup;
 
+import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -42,38 +43,43 @@ final class FollowUpPage {
     private final CostlyFollowUps costly;
     private final IndexView view;
     private final Charge charge;
-    private final Outages outages;
+    private final long logMillis;
     private final Queue<Findings> made = new ConcurrentLinkedQueue<>();
     private volatile boolean lackedRoom;
 
-    FollowUpPage(FollowUpTools tools, FollowUpStep step, CostlyFollowUps costly, IndexView view, Charge charge) {
+    /** @param logMillis what the clock of delays has reached in that view */
+    FollowUpPage(FollowUpTools tools, FollowUpStep step, CostlyFollowUps costly, IndexView view, long logMillis, Charge charge) {
         this.tools = tools;
         this.step = step;
         this.costly = costly;
         this.view = view;
         this.charge = charge;
-        outages = Objects.requireNonNull(tools.outages().get());
+        this.logMillis = logMillis;
     }
 
     /** In the order of the log, so that each batch is read once. Nothing is under way once it returns or throws. */
     Map<DueRange, List<FollowUpMove>> resolve(List<DueRange> ranges, Executor pool) {
         Map<DueRange, CompletableFuture<List<CompletableFuture<FollowUpMove>>>> begun = new HashMap<>();
         Batch batch = null;
+        ElapsedTime reading = null;
         for (DueRange range :
                 ranges.stream().sorted(Comparator.comparingLong(DueRange::last)).toList()) {
             if (range.count() == 1 && (range.isOneLargeFollowUp() || costly.holds(range.last()))) {
                 AppliedLog applied = tools.state().applied();
                 FollowUpMove move =
-                        outages.equals(Outages.NONE) || costly.holds(range.last()) ? null : awaitAlone(range);
-                if (move == null) move = costly.moveOf(range, () -> readAlone(range, applied), logMillis());
+                        !step.clock.mayPostpone(range.last()) || costly.holds(range.last()) ? null : awaitAlone(range);
+                if (move == null) move = costly.moveOf(range, () -> readAlone(range, applied), logMillis);
                 begun.put(range, decided(move));
                 continue;
             }
             try (var _ = LargeEntryLock.forEntryOf(Long.MAX_VALUE)) {
                 if (batch != null && batch.lastPosition() < range.last()) batch = null;
-                if (batch == null) batch = tools.state().applied().batchAt(range.last());
-                List<DueFollowUp> followUps = DueFollowUp.allIn(range, batch);
-                FollowUpMove wait = DueFollowUp.awaitingMeasuredTime(range, batch, outages, logMillis());
+                if (batch == null) {
+                    batch = tools.state().applied().batchAt(range.last());
+                    reading = ElapsedTime.in(batch);
+                }
+                List<DueFollowUp> followUps = DueFollowUp.allIn(range, batch, reading);
+                FollowUpMove wait = DueFollowUp.awaitingMeasuredTime(range, batch, step.clock, logMillis);
                 if (batch.heapBytes() > LargeEntryLock.SMALL_ENTRY_BYTES) batch = null;
                 begun.put(
                         range,
@@ -106,7 +112,7 @@ final class FollowUpPage {
     private @Nullable FollowUpMove awaitAlone(DueRange ofOne) {
         try (var _ = LargeEntryLock.forEntryOf(Long.MAX_VALUE)) {
             Batch batch = tools.state().applied().batchAt(ofOne.last());
-            return DueFollowUp.awaitingMeasuredTime(ofOne, batch, outages, logMillis());
+            return DueFollowUp.awaitingMeasuredTime(ofOne, batch, step.clock, logMillis);
         } catch (DamagedLogException unreadable) {
             return awaitRepair(ofOne, unreadable);
         }
@@ -119,7 +125,10 @@ final class FollowUpPage {
 
     private static DueFollowUp readAlone(DueRange ofOne, AppliedLog applied) {
         return LargeEntryLock.holding(
-                () -> DueFollowUp.allIn(ofOne, applied.batchAt(ofOne.last())).getFirst());
+                () -> {
+            Batch batch = applied.batchAt(ofOne.last());
+            return DueFollowUp.allIn(ofOne, batch, ElapsedTime.in(batch)).getFirst();
+        });
     }
 
     private CompletableFuture<FollowUpMove> moveOf(DueFollowUp followUp) {
@@ -154,11 +163,7 @@ final class FollowUpPage {
     }
 
     private FollowUpMove asCostly(DueFollowUp followUp) {
-        return costly.moveOf(followUp.asRange(), () -> followUp, logMillis());
-    }
-
-    private long logMillis() {
-        return view.end().chain().timestampMillis();
+        return costly.moveOf(followUp.asRange(), () -> followUp, logMillis);
     }
 
     boolean lackedRoom() {

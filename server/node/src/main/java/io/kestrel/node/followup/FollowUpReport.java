@@ -1,5 +1,8 @@
 package io.kestrel.node.followup;
 
+import org.jspecify.annotations.Nullable;
+import io.kestrel.node.delay.ElapsedTime;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.index.api.IndexView;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -7,9 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What the status says of follow-ups. */
-record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<String> lastDecline) {
-    static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, List.of(), Optional.empty());
+/**
+ * What the status says of follow-ups.
+ *
+ * @param reading null while their delays go by timestamp
+ */
+record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<String> lastDecline, @Nullable ElapsedTime reading) {
+    static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, List.of(), Optional.empty(), null);
 
     private static final int RANGES_SHOWN = 10;
 
@@ -21,10 +28,11 @@ record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<Strin
                 totals.pending() > 0
                         ? DueRange.between(totals.cursor(), Long.MAX_VALUE, view, RANGES_SHOWN)
                         : List.of(),
-                FollowUpTotals.lastDeclineIn(view));
+                FollowUpTotals.lastDeclineIn(view), ElapsedTime.in(view));
     }
 
-    Map<String, Object> details(long nowMillis) {
+    Map<String, Object> details(DelayHost delays) {
+        long nowMillis = reading == null ? delays.logMillis().getAsLong() : delays.watch().millisAfter(reading);
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("pending", totals.pending());
         details.put("committed", totals.committed());
@@ -35,15 +43,15 @@ record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<Strin
                 next.stream()
                         .mapToLong(range -> nowMillis - range.firstDueMillis())
                         .reduce(0, Math::max));
-        details.put("next", next.stream().map(FollowUpReport::describe).toList());
+        details.put("next", next.stream().map(this::describe).toList());
         lastDecline.ifPresent(text -> details.put("lastDeclined", text));
         return details;
     }
 
-    private static Map<String, Object> describe(DueRange range) {
+    private Map<String, Object> describe(DueRange range) {
         return Map.of(
                 "due",
-                Instant.ofEpochMilli(range.dueMillis()).toString(),
+                Instant.ofEpochMilli(reading == null ? range.dueMillis() : reading.timestampAt(range.dueMillis())).toString(),
                 "position",
                 range.first(),
                 "count",

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 /**
  * Finds what is due in one epoch, reads it from the log, resolves it as the leader does any append, and offers it to the serial step.
  *
- * <p>It takes only what is due by the timestamp of the index's head. Whatever is sequenced after that head is due later, so no
+ * <p>It takes only what is due by the time of the index's head. Whatever is sequenced after that head is due later, so no
  * follow-up can turn up behind the ones that have been offered.
  */
 final class FollowUpResolver {
@@ -54,22 +54,20 @@ final class FollowUpResolver {
     }
 
     /** Returns the milliseconds until there may be more to do. If it throws, nothing is lost, and it may be called again. */
-    long offerNextPage(IndexView view, LongSupplier clock) {
-
+    long offerNextPage(IndexView view, long logMillis) {
         while (unended.peek() instanceof Offered oldest && step.hasEnded(oldest.end))
             unended.remove().page.release();
         if (unended.size() > 1) return AWAIT_STEP_MILLIS;
 
-        long logMillis = view.end().chain().timestampMillis();
         List<DueRange> page = pageOf(DueRange.between(passed, logMillis, view, PAGE_FOLLOW_UPS / 4));
-        if (page.isEmpty()) return awaitNext(view, logMillis, clock.getAsLong());
+        if (page.isEmpty()) return awaitNext(view, logMillis, step.clock.reachedByNow());
 
-        offer(page, view);
+        offer(page, view, logMillis);
         return passed.dueMillis() < logMillis - SHORTEST_REST_MILLIS ? 0 : SHORTEST_REST_MILLIS;
     }
 
-    private void offer(List<DueRange> ranges, IndexView view) {
-        var page = new FollowUpPage(tools, step, costly, view, memory.open());
+    private void offer(List<DueRange> ranges, IndexView view, long logMillis) {
+        var page = new FollowUpPage(tools, step, costly, view, logMillis, memory.open());
         Map<DueRange, List<FollowUpMove>> moves;
         try {
             moves = page.resolve(ranges, pool);

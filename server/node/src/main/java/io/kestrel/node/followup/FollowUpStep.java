@@ -1,5 +1,6 @@
 package io.kestrel.node.followup;
 
+import io.kestrel.node.delay.DelayClock;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexView;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Once.</b> A follow-up's events, the record of its end and the removal of its row are in one batch, which commits only on the
  * history that it was made for. Within the epoch, ranges end in the order of their turns, and one cursor refuses any other.
  *
- * <p><b>Never early.</b> A range ends only after a batch whose timestamp has reached it.
+ * <p><b>Never early.</b> A range ends only after a batch at which the {@link DelayClock} has reached it.
  *
  * <p>The public methods are for the commit loop's thread, and the others for the {@link FollowUpTimer}'s.
  */
@@ -44,6 +45,7 @@ public final class FollowUpStep {
     private record Offer(DueRange range, List<FollowUpMove> moves) {}
 
     final Waitlist waitlist;
+    final DelayClock clock;
 
     private final ChainHead start;
     private final AtomicReference<@Nullable FollowUpTotals> totals = new AtomicReference<>();
@@ -52,7 +54,7 @@ public final class FollowUpStep {
     private volatile long wantedMillis;
     private final Supplier<@Nullable RuleSet> sequencerRules;
 
-    /** This round's. Their times count from its timestamp, which is not known until it ends. */
+    /** This round's. Their times count from its reading of the clock, which is not known until it ends. */
     private final List<DueRange> scheduled = new ArrayList<>();
 
     private int scheduledCount;
@@ -63,9 +65,10 @@ public final class FollowUpStep {
     private int openBytes;
 
     /** @param start the end of the log when the epoch began */
-    public FollowUpStep(ChainHead start, Waitlist waitlist, Supplier<@Nullable RuleSet> sequencerRules) {
+    public FollowUpStep(ChainHead start, DelayClock clock, Waitlist waitlist, Supplier<@Nullable RuleSet> sequencerRules) {
         this.sequencerRules = sequencerRules;
         this.waitlist = waitlist;
+        this.clock = clock;
         this.start = start;
     }
 
@@ -74,13 +77,18 @@ public final class FollowUpStep {
      * first call reads the index. For any thread.
      */
     public boolean load(IndexView view) {
-        if (totals.get() == null && !view.end().chain().isBefore(start))
+        if (totals.get() == null && !view.end().chain().isBefore(start) && clock.load(view))
             totals.compareAndSet(null, FollowUpTotals.in(view));
         return isLoaded();
     }
 
-    boolean isLoaded() {
+    public boolean isLoaded() {
         return totals.get() != null;
+    }
+
+    /** True until that is known. */
+    public boolean mayHavePending() {
+        return !(totals.get() instanceof FollowUpTotals known) || known.pending() > 0;
     }
 
     FollowUpTotals totals() {
@@ -102,14 +110,14 @@ public final class FollowUpStep {
         return !offered.isAfter(endedThrough);
     }
 
-    /** Asks for a batch, even of nothing, unless the log's time has reached this. */
+    /** Asks for a batch, even of nothing, unless the log has a later time. */
     void wantTime(long millis) {
         wantedMillis = millis;
     }
 
     /** Whether a round is needed although no append waits. */
     public boolean hasWork(ChainHead tip) {
-        return !offers.isEmpty() || wantedMillis > tip.timestampMillis();
+        return !offers.isEmpty() || (wantedMillis > 0 && wantedMillis > clock.reachedAt(tip));
     }
 
     /** For the append that was last added to the draft, and ends at this position. */
@@ -138,12 +146,13 @@ public final class FollowUpStep {
         return scheduledCount > 0 || hasWork(tip);
     }
 
-    /** After the round's appends. The draft must be sealed with this timestamp. */
+    /** After the round's appends. The draft must be sealed with this timestamp, and take the clock's reading. */
     public void endRound(ChainHead tip, long timestampMillis, Sequencer sequencer, int format, BatchWriter draft) {
         closeRange();
+        long nowMillis = clock.readForRound(timestampMillis);
         for (DueRange range : scheduled)
             draft.add(new DueRange(
-                            timestampMillis + range.dueMillis(),
+                            nowMillis + range.dueMillis(),
                             range.first(),
                             range.last(),
                             range.count(),
@@ -155,7 +164,7 @@ public final class FollowUpStep {
         long mostBytes = (long) draft.sizeBytes() + Math.max(BYTES_A_ROUND, draft.sizeBytes());
         while (offers.peek() instanceof Offer(DueRange range, List<FollowUpMove> moves)) {
             // Only another leader's batches can have made it due, and then this epoch is about to end.
-            if (range.dueMillis() > tip.timestampMillis()) break;
+            if (range.dueMillis() > clock.reachedAt(tip)) break;
             offers.remove();
             check(range.turn().isAfter(sum.cursor()), "a follow-up would end out of turn");
 
@@ -167,7 +176,7 @@ public final class FollowUpStep {
                     }
                     // A batch of no events may get one millisecond more, and the new turn must lie beyond that.
                     case FollowUpMove.Postpone(DueRange later, long millis) ->
-                        draft.add(later.postponedTo(timestampMillis + 1 + millis, format)
+                        draft.add(later.postponedTo(nowMillis + 1 + millis, format)
                                 .setting());
                 }
             }
@@ -177,7 +186,7 @@ public final class FollowUpStep {
             if (sum.committed() >= mostCommitted || draft.sizeBytes() >= mostBytes || !sequencer.hasRoom()) break;
         }
 
-        // It also fills a batch that is wanted only for its timestamp.
+        // It also fills a batch that is wanted only for its time.
         draft.add(sum.setting());
         totals.set(sum);
         scheduled.clear();

@@ -1,5 +1,8 @@
 package io.kestrel.node.followup;
 
+import io.kestrel.node.delay.ElapsedWatch;
+import io.kestrel.node.delay.ElapsedTime;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
@@ -16,7 +19,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** On the leader, it drives the {@link FollowUpResolver} of each epoch. On every node, it keeps the figures for the status. */
+/**
+ * On the leader, it drives the {@link FollowUpResolver} of each epoch, and has the clock of delays logged. On every node, it shows that
+ * clock's readings to the {@link ElapsedWatch}, and keeps the figures for the status.
+ */
 public final class FollowUpTimer implements AutoCloseable {
     /** So a follow-up with a shorter delay than those before it is this late at most. */
     private static final long LONGEST_REST_MILLIS = 50;
@@ -30,8 +36,7 @@ public final class FollowUpTimer implements AutoCloseable {
     private final LargerLeaderSearch largerLeader;
     private final LocalState state;
     private final Supplier<@Nullable FollowUpStep> leading;
-    private final IntSupplier writableFormat;
-    private final LongSupplier clock;
+    private final DelayHost delays;
     private final Runnable wakeCommitLoop;
     private final Failures failures;
     private final ExecutorService pool = newPool("follow-ups", RESOLVING_THREADS);
@@ -39,6 +44,7 @@ public final class FollowUpTimer implements AutoCloseable {
     private final Loop loop;
 
     private volatile @Nullable FollowUpResolver resolver;
+    private ChainHead watchedAt = ChainHead.EMPTY;
     private ChainHead reportedAt = ChainHead.EMPTY;
     private long reportedNanos = System.nanoTime() - BETWEEN_REPORTS_NANOS;
     private volatile FollowUpReport report = FollowUpReport.NONE;
@@ -48,15 +54,13 @@ public final class FollowUpTimer implements AutoCloseable {
             FollowUpTools tools,
             LargerLeaderSearch largerLeader,
             Supplier<@Nullable FollowUpStep> leading,
-            IntSupplier writableFormat,
-            LongSupplier clock,
+            DelayHost delays,
             Runnable wakeCommitLoop) {
         this.tools = tools;
         this.largerLeader = largerLeader;
         this.state = tools.state();
         this.leading = leading;
-        this.writableFormat = writableFormat;
-        this.clock = clock;
+        this.delays = delays;
         this.wakeCommitLoop = wakeCommitLoop;
         this.failures = tools.workers().failures();
         this.loop = new Loop("follow-up-timer", this::turn, tools.workers().onFatal());
@@ -69,7 +73,7 @@ public final class FollowUpTimer implements AutoCloseable {
 
     /** A moment old. It never waits for the disk. */
     public Map<String, Object> details() {
-        return report.details(Math.max(clock.getAsLong(), state.applied().head().timestampMillis()));
+        return report.details(delays);
     }
 
     public List<String> warnings() {
@@ -80,6 +84,7 @@ public final class FollowUpTimer implements AutoCloseable {
         long restMillis = LONGEST_REST_MILLIS;
         try {
             if (state.indexed().current() instanceof IndexView view) {
+                watch(view);
                 restMillis = Math.min(restMillis, lead(view));
                 report(view);
             }
@@ -89,24 +94,31 @@ public final class FollowUpTimer implements AutoCloseable {
         return TimeUnit.MILLISECONDS.toNanos(restMillis);
     }
 
+    private void watch(IndexView view) {
+        if (view.end().chain().equals(watchedAt)) return;
+        if (ElapsedTime.in(view) instanceof ElapsedTime reading) delays.watch().see(reading);
+        watchedAt = view.end().chain();
+    }
+
     private long lead(IndexView view) {
         FollowUpStep step = leading.get();
         if (resolver != null && !resolver.step.equals(step)) {
             resolver.abandon();
             resolver = null;
         }
-        if (step == null
-                || !step.load(view)
-                || tools.outages().get() == null
-                || !state.readiness().isReady()
-                || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
+        if (step == null || !step.load(view)) return LONGEST_REST_MILLIS;
+        long logMillis = step.clock.reachedInIndex(view.end().chain());
+        if (!step.clock.canJudge() || !state.readiness().isReady() || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
+
+        step.clock.logIfDue(step.mayHavePending());
+        if (step.clock.wantsToLog()) wakeCommitLoop.run();
 
         // A cluster that was founded on a backup or an import may have follow-ups before it has agreed on their format.
-        if (step.totals().scheduled() == 0 || writableFormat.getAsInt() < EntryFormat.APPEND_EXTRAS)
+        if (step.totals().scheduled() == 0 || delays.writableFormat().getAsInt() < EntryFormat.APPEND_EXTRAS)
             return LONGEST_REST_MILLIS;
 
         if (resolver == null) resolver = new FollowUpResolver(step, tools, pool);
-        long restMillis = resolver.offerNextPage(view, clock);
+        long restMillis = resolver.offerNextPage(view, logMillis);
         if (step.hasWork(view.end().chain())) wakeCommitLoop.run();
         if (resolver.hasOneTooLarge()) largerLeader.handOverIfDue();
         return restMillis;

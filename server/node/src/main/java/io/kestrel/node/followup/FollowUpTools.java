@@ -10,17 +10,12 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What follow-ups are resolved with. They share the account and the threads of requests.
- *
- * @param outages null until this process has heard the other voters, and never again
- */
+/** What follow-ups are resolved with. They share the account and the threads of requests. */
 public record FollowUpTools(
         LocalState state,
         MemoryAccount memory,
         CrossCheck crossCheck,
-        Workers workers,
-        Supplier<@Nullable Outages> outages) {
+        Workers workers) {
     /** All follow-ups count as one client, with a token of its own. */
     private static final long CLIENT = Caller.clientOf(Long.MAX_VALUE, 0);
 

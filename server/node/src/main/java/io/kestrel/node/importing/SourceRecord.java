@@ -1,5 +1,6 @@
 package io.kestrel.node.importing;
 
+import io.kestrel.node.consumer.PageRow;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.ControlRecord.FollowUpEnded;
 import io.kestrel.log.batch.FollowUpTurn;
@@ -20,13 +21,13 @@ public record SourceRecord(ControlRecord content, OptionalLong after, OptionalLo
 
     /**
      * What a record says in any log that has the same events. That is nothing for the rows of follow-ups, which depend on where
-     * batches end. An import works those out again, and the times at which follow-ups fall due.
+     * batches end. An import works those out again, and the times at which follow-ups fall due. The clock of delays is this log's alone.
      */
     public static @Nullable ControlRecord portable(ControlRecord record) {
         return switch (record) {
             case ControlRecord.KeyClosed _, ControlRecord.RuleAdded _, ControlRecord.RuleRemoved _ -> record;
             case FollowUpEnded ended -> endOfFollowUp(ended.turn().position(), ended.outcome(), ended.reason());
-            case ControlRecord.RowSet row -> FollowUpTotals.ownsRow(row.key()) ? null : record;
+            case ControlRecord.RowSet row -> FollowUpTotals.ownsRow(row.key()) ? null : PageRow.portable(row);
             case ControlRecord.RowRemoved row -> FollowUpTotals.ownsRow(row.key()) ? null : record;
         };
     }

@@ -1,4 +1,4 @@
-package io.kestrel.node.followup;
+package io.kestrel.node.delay.previous;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;

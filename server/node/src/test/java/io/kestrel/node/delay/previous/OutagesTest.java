@@ -1,4 +1,4 @@
-package io.kestrel.node.followup;
+package io.kestrel.node.delay.previous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
