@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.previous.OutageWatch;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
@@ -26,7 +27,7 @@ final class ClockFile {
     /** For {@link #measuredUntil}: this machine has been up since the cluster last ran. */
     static final long NOW = Long.MAX_VALUE;
 
-    /** For {@link #measuredUntil}: this folder has no note from a running cluster. */
+    /** For {@link #measuredUntil}: this folder has no log, and no note from a running cluster. */
     static final long NEVER = 0;
 
     /** So an outage is taken for at most this much longer than it was. */
@@ -84,21 +85,27 @@ final class ClockFile {
     private final CheckedFile file;
     private final SteadyClock clock;
     private final Supplier<MachineBoot> machine;
+    private final OutageWatch outages;
     private @Nullable Note saved;
     private volatile boolean agreed;
     private volatile boolean farOff;
     private volatile boolean followsAStepBack;
     private volatile long measuredUntil = NEVER;
-    private final AtomicReference<Outages> outages = new AtomicReference<>(Outages.NONE);
 
-    ClockFile(Path dataFolder, SteadyClock clock, Supplier<MachineBoot> machine) {
+    ClockFile(Path dataFolder, SteadyClock clock, Supplier<MachineBoot> machine, OutageWatch outages) {
         this.file = new CheckedFile(dataFolder.resolve("clock"), FILE_VERSION);
         this.clock = clock;
         this.machine = machine;
+        this.outages = outages;
     }
 
-    /** Holds back a step that the last process held back, or that has come since it ended. */
-    synchronized void restore() {
+    /**
+     * Holds back a step that the last process held back, or that has come since it ended.
+     *
+     * @param loggedMillis the log's newest timestamp. With no note, as after a restore or an import, nothing since has been measured.
+     */
+    synchronized void restore(long loggedMillis) {
+        measuredUntil = loggedMillis;
         try {
             saved = file.readIfShaped(bytes -> Note.parse(bytes) != null)
                     .map(Note::parse)
@@ -108,7 +115,7 @@ final class ClockFile {
             file.discardDamaged();
         }
         if (!(saved instanceof Note note)) return;
-        outages.set(note.outages);
+        outages.add(note.outages);
         MachineBoot now = machine.get();
         if (now.continues(note.boot)) {
             agreed = note.agreed;
@@ -116,7 +123,7 @@ final class ClockFile {
             if (note.holdsStepsBack) clock.resumeAt(note.millisAt(now) - Math.min(0, note.reading.heldBackMillis()));
             followsAStepBack = agreed && note.reading.heldBackMillis() < -SteadyClock.LARGE_STEP_MILLIS;
             if (followsAStepBack && clock.read().millis() > note.millisAt(now) + TOLERANCE_MILLIS)
-                changeOutages(Outages.of(note.millisAt(now), clock.read().millis())::and);
+                outages.add(Outages.of(note.millisAt(now), clock.read().millis()));
             return;
         }
         measuredUntil = note.measuredUntil == NOW ? note.reading.millis() : note.measuredUntil;
@@ -134,7 +141,7 @@ final class ClockFile {
                 agreed,
                 clock.holdsStepsBack() && !farOff,
                 measuredUntil,
-                outages());
+                outages.noted());
         try {
             if (saved instanceof Note last && stillHolds(last, now)) {
                 file.mend().ifPresent(LOG::warn);
@@ -180,14 +187,6 @@ final class ClockFile {
 
     void onMeasuring() {
         measuredUntil = NOW;
-    }
-
-    Outages outages() {
-        return Objects.requireNonNull(outages.get());
-    }
-
-    void changeOutages(UnaryOperator<Outages> change) {
-        outages.updateAndGet(change);
     }
 
     private static boolean stillHolds(Note last, Note now) {

@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.previous.SecondHandReadings;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,8 +11,7 @@ import java.util.stream.LongStream;
 
 /**
  * What the other voters' clocks last showed. A reading moves on by the monotonic clock, so it is not disturbed when this
- * node's own clock jumps, and still counts while its voter is away. The voters pass their readings on, so that one that has
- * restarted meanwhile has the same median as the rest. Thread-safe.
+ * node's own clock jumps, and still counts while its voter is away. Thread-safe.
  */
 final class ClockReadings {
     /** Within this, the node's own clock is better than a reading that has crossed the network. */
@@ -27,8 +27,7 @@ final class ClockReadings {
     }
 
     private final Map<String, Reading> readings = new ConcurrentHashMap<>();
-    /** Of every voter: this process's own reading, or until there is one, the first that it was told. */
-    private final Map<String, Reading> known = new ConcurrentHashMap<>();
+    final SecondHandReadings secondHand = new SecondHandReadings();
 
     private final LongSupplier loggedMillis;
 
@@ -38,26 +37,19 @@ final class ClockReadings {
     }
 
     void add(String voter, long millis, long atNanos) {
-        var reading = new Reading(millis, atNanos);
-        known.put(voter, reading);
-        readings.put(voter, reading);
-    }
-
-    /** Another voter's reading. It counts towards the median, but does not show that its voter is up. */
-    void addSecondHand(String voter, long millis, long atNanos) {
-        known.putIfAbsent(voter, new Reading(millis, atNanos));
+        readings.put(voter, new Reading(millis, atNanos));
     }
 
     /** What each of the other clocks in the median would show by now. */
     Map<String, Long> all(long nowNanos) {
-        Map<String, Long> times = new TreeMap<>();
-        known.forEach((voter, reading) -> times.put(voter, reading.millisAt(nowNanos)));
+        Map<String, Long> times = secondHand.all(nowNanos);
+        readings.forEach((voter, reading) -> times.put(voter, reading.millisAt(nowNanos)));
         return times;
     }
 
     void keepOnly(Collection<String> voters) {
         readings.keySet().retainAll(voters);
-        known.keySet().retainAll(voters);
+        secondHand.keepOnly(voters);
     }
 
     /** How many of the other clocks show that time too, but for a drift. */
@@ -71,10 +63,6 @@ final class ClockReadings {
         return readings.size();
     }
 
-    int countWithSecondHand() {
-        return known.size();
-    }
-
     /**
      * This node's own time if that is near the median of all the clocks, and otherwise the median. Of two in the middle it
      * takes the earlier: a time that is too early does harm only while it lasts, and one that is too late until it has come.
@@ -83,7 +71,7 @@ final class ClockReadings {
     long correct(long ownMillis, long nowNanos) {
         long[] times = LongStream.concat(
                         LongStream.of(ownMillis),
-                        known.values().stream().mapToLong(reading -> reading.millisAt(nowNanos)))
+                        all(nowNanos).values().stream().mapToLong(Long::longValue))
                 .sorted()
                 .toArray();
         long earlier = times[(times.length - 1) / 2];

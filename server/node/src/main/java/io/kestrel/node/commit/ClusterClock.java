@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.previous.OutageWatch;
 import java.util.function.LongSupplier;
 import io.kestrel.node.delay.ElapsedWatch;
 import io.kestrel.node.delay.DelayHost;
@@ -61,7 +62,7 @@ public final class ClusterClock implements AutoCloseable {
     private final Consensus consensus;
     private final PeerNetwork network;
     private final ClockReadings readings;
-    private final TimeLeaps leaps = new TimeLeaps();
+    private final OutageWatch outages;
     private final DelayHost forDelays;
     private final Loop loop;
 
@@ -76,11 +77,7 @@ public final class ClusterClock implements AutoCloseable {
     /** Then a step that only another voter holds back has been confirmed in that one's absence. */
     private volatile boolean hasSeenEveryStep;
 
-    /** The latest time up to which another voter's machine is known to have been up. */
-    private final AtomicLong measuredElsewhereUntil = new AtomicLong(ClockFile.NEVER);
-
     private volatile boolean hasAcceptedAStep;
-    private volatile boolean knowsTheOutages;
     private long roundsSinceConfirmed;
     private volatile boolean compared;
     private boolean hasLoggedStep;
@@ -99,23 +96,24 @@ public final class ClusterClock implements AutoCloseable {
             PeerNetwork network,
             Consumer<Throwable> onFatal) {
         this.own = new SteadyClock(own, System::nanoTime, this::isBorneOut);
-        file = new ClockFile(dataFolder, this.own, MachineBoot::now);
+        outages = new OutageWatch(() -> applied.head().timestampMillis(), this::millis);
+        file = new ClockFile(dataFolder, this.own, MachineBoot::now, outages);
         this.applied = applied;
         this.consensus = consensus;
         this.network = network;
         this.onFatal = onFatal;
         readings = new ClockReadings(() -> applied.head().timestampMillis());
-        forDelays = new DelayHost(new ElapsedWatch(delayNanos), () -> Math.max(millis(), applied.head().timestampMillis()), consensus::writableFormat, this::outages, this::outagesSoFar);
+        forDelays = new DelayHost(new ElapsedWatch(delayNanos), () -> Math.max(millis(), applied.head().timestampMillis()), consensus::writableFormat, outages);
         loop = new Loop("clock", this::round, onFatal);
         saving = new Loop("clock-file", this::save, onFatal);
     }
 
     /** Only for a voter. */
     public void start() {
-        file.restore();
+        file.restore(applied.head().timestampMillis());
         if (own.setBackMillis() > 0 && file.hasAgreed())
-            leaps.recall(own.read().millis() + own.setBackMillis(), monotonicMillis());
-        if (file.followsAStepBack()) noteLeap();
+            outages.recall(own.read().millis() + own.setBackMillis());
+        if (file.followsAStepBack()) outages.lookForALeap();
         isUnmeasured = file.measuredUntil() != ClockFile.NOW;
         hasSeenEveryStep = !isUnmeasured && file.hasAgreed();
         file.save();
@@ -137,18 +135,11 @@ public final class ClusterClock implements AutoCloseable {
                 .number(file.isFarOff() ? 0 : now.heldBackMillis())
                 .flag(unmeasured)
                 .flag(isReliable())
-                .number(knowsTheOutages ? ClockFile.NOW : file.measuredUntil());
-        file.outages().writeTo(out);
-        synchronized (leaps) {
-            out.number(leaps.beforeAStepBack(applied.head().timestampMillis(), millis(), monotonicMillis()));
-        }
+                .number(outages.knowsAll() ? ClockFile.NOW : file.measuredUntil());
+        outages.noted().writeTo(out).number(outages.beforeAStepBack());
         readings.all(System.nanoTime())
                 .forEach((voter, millis) -> out.text(voter).number(millis));
         return out.toBytes();
-    }
-
-    private static long monotonicMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** Whether this clock has run on since the other voters' last agreed with it. */
@@ -180,25 +171,6 @@ public final class ClusterClock implements AutoCloseable {
 
     DelayHost forDelays() {
         return forDelays;
-    }
-
-    /** Null until it is known whether this process began after one. */
-    private @Nullable Outages outages() {
-        if (!knowsTheOutages) return null;
-        noteLeap();
-        return file.outages();
-    }
-
-    /** Just after a start, one may still be missing. */
-    private Outages outagesSoFar() {
-        return outages() instanceof Outages all ? all : file.outages();
-    }
-
-    private void noteLeap() {
-        synchronized (leaps) {
-            Outages leap = leaps.since(applied.head().timestampMillis(), millis(), monotonicMillis());
-            if (!leap.equals(Outages.NONE)) file.changeOutages(leap::and);
-        }
     }
 
     public long millis() {
@@ -269,14 +241,14 @@ public final class ClusterClock implements AutoCloseable {
     }
 
     private static String describeStep(long heldBackMillis) {
-        return ("This node's clock has stepped forward by %d s. The step is held back, so that no follow-up falls due because of it. "
+        return ("This node's clock has stepped forward by %d s. The step is held back, so that it spoils no timestamp or deadline. "
                         + "If the new time is right, run `kestrel confirm-clock`. If it is wrong, correct the clock.")
                 .formatted(heldBackMillis / 1000);
     }
 
     private void reviewStanding(int others) {
         if (unheard.isEmpty() || roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS) isUnmeasured = false;
-        if (knowsTheOutages && !isUnmeasured) file.onMeasuring();
+        if (outages.knowsAll() && !isUnmeasured) file.onMeasuring();
         if (2 * readings.countNear(own.read().millis(), System.nanoTime()) >= others) {
             file.setAgreed(true);
             file.setFarOff(false);
@@ -287,22 +259,10 @@ public final class ClusterClock implements AutoCloseable {
         }
     }
 
-    /** Any majority has a voter that was up when the cluster last ran. From here on, a step is held back. */
     private void reviewOutages(int others) {
-        if (!knowsTheOutages && (2 * readings.count() >= others || roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS)) {
-            long nowMillis = millis();
-            long until = Math.max(Math.min(file.measuredUntil(), own.read().millis()), measuredElsewhereUntil.get());
-            if (until != ClockFile.NEVER && until < nowMillis - SteadyClock.LARGE_STEP_MILLIS) {
-                LOG.warn(
-                        "No voter measured the last {} s, so they do not count towards the delays of follow-ups.",
-                        (nowMillis - until) / 1000);
-                file.changeOutages(Outages.of(until, nowMillis)::and);
-            }
-            knowsTheOutages = true;
-        }
-        noteLeap();
-        file.changeOutages(
-                known -> known.until(Math.max(millis(), applied.head().timestampMillis())));
+        if (2 * readings.count() >= others || roundsSinceConfirmed >= ROUNDS_FOR_A_WITNESS)
+            outages.onMajorityHeard(Math.min(file.measuredUntil(), own.read().millis()));
+        outages.review();
     }
 
     private void reviewStep() {
@@ -332,7 +292,7 @@ public final class ClusterClock implements AutoCloseable {
             reviewOutages(others.size());
             reviewStanding(others.size());
         } else if (file.followsAStepBack()) {
-            noteLeap();
+            outages.lookForALeap();
         }
         if (lastChance || others.isEmpty()) compared = true;
         if (compared) reviewStep();
@@ -352,9 +312,8 @@ public final class ClusterClock implements AutoCloseable {
                     boolean holdsBack = in.hasMore() && in.number() > 0;
                     boolean unmeasured = in.hasMore() && in.flag();
                     boolean reliable = in.hasMore() && in.flag();
-                    measuredElsewhereUntil.accumulateAndGet(
-                            in.hasMore() ? Math.min(in.number(), millis) : millis, Math::max);
-                    if (in.hasMore()) file.changeOutages(Outages.readFrom(in)::and);
+                    outages.onMeasuredElsewhere(in.hasMore() ? Math.min(in.number(), millis) : millis);
+                    if (in.hasMore()) outages.add(Outages.readFrom(in));
                     if (unheard.remove(voter.id()) && ((holdsBack && !hasSeenEveryStep) || (isUnmeasured && reliable)))
                         own.holdBackTo(millis);
                     if (unmeasured && isReliable() && millis - own.read().millis() > SteadyClock.LARGE_STEP_MILLIS)
@@ -366,7 +325,7 @@ public final class ClusterClock implements AutoCloseable {
                             isUnmeasured ? readings.count() == others.size() : 2 * readings.count() >= others.size();
                     if (compared || !suffice) return;
                     // The round may last long, and a step back is measured from a time that has been noted.
-                    noteLeap();
+                    outages.lookForALeap();
                     compared = true;
                 })
                 .exceptionally(_ -> null);
@@ -375,25 +334,25 @@ public final class ClusterClock implements AutoCloseable {
     /** @param rest of the voter's answer, after its outages */
     private void addReadings(String voter, long millis, Decoder rest, List<String> others, long nowNanos) {
         // Under this lock, nobody looks for a leap between a reading and its explanation.
-        synchronized (leaps) {
+        synchronized (outages) {
             boolean couldStamp = 2 * readings.count() >= others.size();
-            int clocks = readings.countWithSecondHand();
+            int clocks = readings.all(nowNanos).size();
             readings.add(voter, millis, nowNanos);
             long beforeAStepBack = rest.hasMore() ? rest.number() : 0;
             if (beforeAStepBack != 0 && Math.abs(millis - millis()) <= SteadyClock.LARGE_STEP_MILLIS)
-                leaps.recall(beforeAStepBack, monotonicMillis());
+                outages.recall(beforeAStepBack);
             // Only a voter itself can say whether it has measured a time that is later than both of these.
             long latestMillis = Math.max(millis, own.read().millis()) + SteadyClock.LARGE_STEP_MILLIS;
             while (rest.hasMore()) {
                 String third = rest.text();
                 long itsMillis = rest.number();
                 if (others.contains(third) && itsMillis <= latestMillis)
-                    readings.addSecondHand(third, itsMillis, nowNanos);
+                    readings.secondHand.add(third, itsMillis, nowNanos);
             }
             // No time has passed if one more clock moves the median. But the leap to a confirmed step must count.
             boolean hasAStep = own.read().heldBackMillis() > 0 || hasAcceptedAStep || !othersHoldingBack.isEmpty();
-            if (couldStamp && readings.countWithSecondHand() > clocks && !hasAStep)
-                leaps.recall(millis(), monotonicMillis());
+            if (couldStamp && readings.all(nowNanos).size() > clocks && !hasAStep)
+                outages.recall(millis());
         }
     }
 

@@ -94,7 +94,7 @@ public final class DelayClock {
 
     /** False while an outage may be unknown, and would count. */
     public boolean canJudge() {
-        return isLoaded && (isMeasured() || host.outages().get() != null);
+        return isLoaded && (isMeasured() || host.outages().knowsAll());
     }
 
     private synchronized boolean isMeasured() {
@@ -108,12 +108,12 @@ public final class DelayClock {
     /** For the commit loop, before a round uses this clock. Does nothing unless it is time to stop going by timestamp. */
     public synchronized void measureIfPossible(ChainHead tip, boolean hasFollowUpsPending) {
         if (anchor != null || !mayMeasure()) return;
-        Outages outages = host.outages().get();
+        Outages outages = host.outages().all();
         if (outages == null && hasFollowUpsPending) return;
 
         long nowMillis = Math.max(host.logMillis().getAsLong(), tip.timestampMillis() + 1);
         // A consumer's delay is short, so it may as well be taken to have stood still.
-        if (outages == null) outages = host.outagesSoFar().get().and(Outages.of(tip.timestampMillis(), nowMillis));
+        if (outages == null) outages = host.outages().soFar().and(Outages.of(tip.timestampMillis(), nowMillis));
         if (tip.position() == 0) outages = Outages.NONE;
         for (Outages.Span span : outages.until(nowMillis).spans())
             inherited = inherited.plus(span.toMillis() - span.fromMillis(), span.toMillis(), tip);
@@ -144,13 +144,13 @@ public final class DelayClock {
     /** The end of a delay of which only timestamps are known. */
     public synchronized long measuredDue(long beganMillis, long dueMillis) {
         long due = inherited.measuredDue(beganMillis, dueMillis);
-        return anchor == null ? host.outagesSoFar().get().measuredDue(beganMillis, due) : due;
+        return anchor == null ? host.outages().soFar().measuredDue(beganMillis, due) : due;
     }
 
     /** Whether {@link #measuredDue} may postpone the follow-up of this position. */
     public synchronized boolean mayPostpone(long position) {
         return position <= inherited.position()
-                || (anchor == null && !host.outagesSoFar().get().equals(Outages.NONE));
+                || (anchor == null && !host.outages().soFar().equals(Outages.NONE));
     }
 
     /** For a delay that has this much left. The batch that takes its row, or an earlier one, will have a reading. */

@@ -1,5 +1,6 @@
 package io.kestrel.node.delay;
 
+import io.kestrel.node.delay.previous.OutageWatch;
 import io.kestrel.node.delay.previous.Outages;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -10,12 +11,9 @@ import org.jspecify.annotations.Nullable;
  * What a {@link DelayClock} needs of its node.
  *
  * @param logMillis the timestamp that a batch would get now
- * @param outages null until this process has heard the other voters, and never again
- * @param outagesSoFar the same, though one may still be missing
  */
 public record DelayHost(
         ElapsedWatch watch,
         LongSupplier logMillis,
         IntSupplier writableFormat,
-        Supplier<@Nullable Outages> outages,
-        Supplier<Outages> outagesSoFar) {}
+        OutageWatch outages) {}

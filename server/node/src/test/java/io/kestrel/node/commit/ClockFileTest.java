@@ -1,5 +1,6 @@
 package io.kestrel.node.commit;
 
+import io.kestrel.node.delay.previous.OutageWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.io.MachineBoot;
@@ -29,8 +30,8 @@ class ClockFileTest {
         long started = trueMillis;
         clock = new SteadyClock(
                 () -> Instant.ofEpochMilli(trueMillis + error), () -> (trueMillis - started) * 1_000_000);
-        file = new ClockFile(folder, clock, () -> new MachineBoot("boot-" + bootedMillis, trueMillis - bootedMillis));
-        file.restore();
+        file = new ClockFile(folder, clock, () -> new MachineBoot("boot-" + bootedMillis, trueMillis - bootedMillis), new OutageWatch(() -> 0, () -> trueMillis));
+        file.restore(ClockFile.NEVER);
         file.save();
     }
 

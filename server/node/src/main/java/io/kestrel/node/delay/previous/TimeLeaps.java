@@ -1,6 +1,4 @@
-package io.kestrel.node.commit;
-
-import io.kestrel.node.delay.previous.Outages;
+package io.kestrel.node.delay.previous;
 
 /**
  * Notices when a step back of the clocks is undone, or a slow clock is outvoted at last. Neither is held back, so the log's time
