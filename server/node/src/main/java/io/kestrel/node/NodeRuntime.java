@@ -179,8 +179,8 @@ final class NodeRuntime implements AutoCloseable {
 
         ReadIndex readIndex =
                 new ReadIndex(config.id(), consensus, network, verdict::allowsServing, applied, workers.deadlines());
-        ClusterClock clock =
-                own(new ClusterClock(config.clock(), config.folder(), applied, consensus, network, config.onFatal()));
+        ClusterClock clock = own(new ClusterClock(
+                config.clock(), config.delayNanos(), config.folder(), applied, consensus, network, config.onFatal()));
         Appends appends = own(new Appends(
                 size.commit(), clock, consensus, network, state, readIndex, workers, memory, healing::isIndexDisputed));
         Reads reads = new Reads(readiness, applied, indexed, readIndex, workers);
@@ -231,7 +231,7 @@ final class NodeRuntime implements AutoCloseable {
         ServingWatch serving = own(new ServingWatch(state, consensus, readIndex, config.onFatal()));
         if (!follows) own(new ColdIndexWatch(state, consensus, network, config.onFatal()));
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
-        var dealing = new Dealer.Host(consensus, state, workers, clock::millis, clock::outagesSoFar);
+        var dealing = new Dealer.Host(consensus, state, workers);
         ConsumerMonitor consumers = own(new ConsumerMonitor(state, config.clock()::millis, workers));
         store = new NodeStore(
                 appends,

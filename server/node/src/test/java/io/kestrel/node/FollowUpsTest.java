@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FollowUpsTest {
     private static final Duration SOON = Duration.ofMillis(200);
 
-    /** No test waits for this. It steps the clocks. */
+    /** No test waits for this. It lets the time pass at once. */
     private static final Duration AN_HOUR = Duration.ofHours(1);
 
     @TempDir
@@ -172,6 +172,7 @@ class FollowUpsTest {
         WholeNodes.VOTERS.forEach(nodes::stop);
 
         nodes.restoreAll(backup);
+        awaitTotals(1, 1, 0, 0);
         letAnHourPass();
 
         awaitTotals(0, 2, 0, 0);
@@ -192,10 +193,15 @@ class FollowUpsTest {
         assertThat(events("page").getFirst().timestamp()).isBefore(Instant.now().plusSeconds(60));
         awaitTotals(1, 0, 0, 0);
 
-        letAnHourPass();
+        await(() -> succeeds(nodes.node("n2").administration().confirmClock()));
 
-        awaitTotals(0, 1, 0, 0);
         await(() -> WholeNodes.VOTERS.stream().noneMatch(id -> warnings(id).contains("clock")));
+        append(hold("seat:A2", SOON));
+        assertThat(events("seat:A2").getFirst().timestamp())
+                .isAfter(Instant.now().plusSeconds(60));
+        awaitTotals(1, 1, 0, 0);
+        letAnHourPass();
+        awaitTotals(0, 2, 0, 0);
     }
 
     @ParameterizedTest
@@ -235,7 +241,7 @@ class FollowUpsTest {
         if (restarts.equals("around the correction")) WholeNodes.VOTERS.forEach(nodes::start);
 
         awaitTotals(0, 1, 0, 0);
-        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time);
     }
 
     /** Only n1 can know of it, since n2 has lost its note. */
@@ -258,7 +264,7 @@ class FollowUpsTest {
         nodes.start("n3");
 
         awaitTotals(0, 1, 0, 0);
-        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time);
     }
 
     private void stepBackFor(Duration time) {
@@ -293,8 +299,7 @@ class FollowUpsTest {
     }
 
     private void letAnHourPass() {
-        stepTheClocks();
-        await(() -> succeeds(nodes.node("n2").administration().confirmClock()));
+        nodes.letPass(AN_HOUR);
     }
 
     private void awaitTotals(long pending, long committed, long dropped, long declined) {

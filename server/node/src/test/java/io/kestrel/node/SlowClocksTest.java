@@ -2,7 +2,6 @@ package io.kestrel.node;
 
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.Append;
@@ -71,8 +70,7 @@ class SlowClocksTest {
 
         nodes.start("n3");
 
-        // Should it be elected at once, this is the case below.
-        assertThat(hasLasted() || nodes.leader().equals("n3")).isTrue();
+        assertThat(hasLasted()).isTrue();
     }
 
     @Test
@@ -82,9 +80,7 @@ class SlowClocksTest {
 
         List.of("n3", "n1").forEach(nodes::start);
 
-        assumeTrue(
-                hasLasted(),
-                "expected failure: a hold that was stamped by the slower of only two known clocks ends early");
+        assertThat(hasLasted()).isTrue();
     }
 
     @Test
@@ -94,8 +90,7 @@ class SlowClocksTest {
 
         nodes.start("n3");
 
-        assumeTrue(
-                hasLasted(), "expected failure: a hold ends early if a slow clock is corrected while a voter is away");
+        assertThat(hasLasted()).isTrue();
     }
 
     @Test
@@ -152,9 +147,7 @@ class SlowClocksTest {
         lead("n2");
 
         receive(consumers);
-        assumeTrue(
-                System.nanoTime() - heldNanos < HOLD.plusSeconds(4).toNanos(),
-                "expected failure: while the log is ahead of the clocks, a nack's delay begins again with each leader");
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isBetween(HOLD, HOLD.plusSeconds(4));
     }
 
     @Test
@@ -166,8 +159,7 @@ class SlowClocksTest {
         lead("n2");
 
         receive(consumers);
-        assertThat(System.nanoTime() - heldNanos)
-                .isGreaterThan(HOLD.minusSeconds(2).toNanos());
+        assertThat(System.nanoTime() - heldNanos).isGreaterThan(HOLD.toNanos());
     }
 
     private Consumers nackAfterAStepBack() {
@@ -264,11 +256,11 @@ class SlowClocksTest {
                 instanceof AppendResult.Committed);
     }
 
-    /** Waits for the release. The log's time may be a second off, when the hold is made and when it ends. */
+    /** Waits for the release. */
     private boolean hasLasted() {
         await(() -> nodes.status("n1").details().get("followUps") instanceof Map<?, ?> totals
                 && Long.valueOf(1).equals(totals.get("committed")));
-        return System.nanoTime() - heldNanos > HOLD.minusSeconds(2).toNanos();
+        return System.nanoTime() - heldNanos > HOLD.toNanos();
     }
 
     private static void letPass(Duration time) {

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class WholeNodes implements AutoCloseable {
     static final List<String> VOTERS = List.of("n1", "n2", "n3");
 
     final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+    private final AtomicLong skippedNanos = new AtomicLong();
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
     private final Path directory;
@@ -194,7 +196,13 @@ final class WholeNodes implements AutoCloseable {
                         ConsensusOptions.of(folder, Map.copyOf(voters)))
                 .withSize(NodeSize.tiny())
                 .withClock(() -> Instant.now().plus(clockErrors.getOrDefault(id, Duration.ZERO)))
+                .withDelayNanos(() -> System.nanoTime() + skippedNanos.get())
                 .withOnFatal(fatal::add));
+    }
+
+    /** To the clocks that measure delays, on every node that is running. */
+    void letPass(Duration time) {
+        skippedNanos.addAndGet(time.toNanos());
     }
 
     String address(String id) {

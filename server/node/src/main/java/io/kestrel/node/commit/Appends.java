@@ -1,6 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.DelayHost;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.Batch;
@@ -20,6 +19,7 @@ import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.confirm.CrossCheck;
 import io.kestrel.node.confirm.IndexDisputes;
 import io.kestrel.node.consumer.Dealer;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.followup.FollowUpTools;

@@ -1,6 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.previous.OutageWatch;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.consensus.wire.MalformedException;
@@ -8,13 +7,11 @@ import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.MachineBoot;
+import io.kestrel.node.delay.previous.OutageWatch;
 import io.kestrel.node.delay.previous.Outages;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

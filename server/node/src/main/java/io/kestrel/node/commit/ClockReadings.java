@@ -3,7 +3,6 @@ package io.kestrel.node.commit;
 import io.kestrel.node.delay.previous.SecondHandReadings;
 import java.util.Collection;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;

@@ -1,9 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.previous.OutageWatch;
-import java.util.function.LongSupplier;
-import io.kestrel.node.delay.ElapsedWatch;
-import io.kestrel.node.delay.DelayHost;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
@@ -12,6 +8,9 @@ import io.kestrel.log.io.MachineBoot;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.delay.DelayHost;
+import io.kestrel.node.delay.ElapsedWatch;
+import io.kestrel.node.delay.previous.OutageWatch;
 import io.kestrel.node.delay.previous.Outages;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Loop;
@@ -27,9 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,7 +101,11 @@ public final class ClusterClock implements AutoCloseable {
         this.network = network;
         this.onFatal = onFatal;
         readings = new ClockReadings(() -> applied.head().timestampMillis());
-        forDelays = new DelayHost(new ElapsedWatch(delayNanos), () -> Math.max(millis(), applied.head().timestampMillis()), consensus::writableFormat, outages);
+        forDelays = new DelayHost(
+                new ElapsedWatch(delayNanos),
+                () -> Math.max(millis(), applied.head().timestampMillis()),
+                consensus::writableFormat,
+                outages);
         loop = new Loop("clock", this::round, onFatal);
         saving = new Loop("clock-file", this::save, onFatal);
     }
@@ -351,8 +353,7 @@ public final class ClusterClock implements AutoCloseable {
             }
             // No time has passed if one more clock moves the median. But the leap to a confirmed step must count.
             boolean hasAStep = own.read().heldBackMillis() > 0 || hasAcceptedAStep || !othersHoldingBack.isEmpty();
-            if (couldStamp && readings.all(nowNanos).size() > clocks && !hasAStep)
-                outages.recall(millis());
+            if (couldStamp && readings.all(nowNanos).size() > clocks && !hasAStep) outages.recall(millis());
         }
     }
 

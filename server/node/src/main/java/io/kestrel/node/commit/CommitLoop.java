@@ -1,6 +1,5 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.DelayHost;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
@@ -18,6 +17,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.consumer.Dealer;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;

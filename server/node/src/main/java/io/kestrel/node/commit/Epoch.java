@@ -1,12 +1,12 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.DelayHost;
-import io.kestrel.node.delay.DelayClock;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.consumer.Dealer;
+import io.kestrel.node.delay.DelayClock;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.RuleActivity;
@@ -78,7 +78,9 @@ final class Epoch {
 
     /** Whether a batch is wanted although no append waits. */
     boolean hasWork() {
-        return followUps.hasWork(tip) || delays.wantsToLog() || (dealer instanceof Dealer running && running.hasChanges());
+        return followUps.hasWork(tip)
+                || delays.wantsToLog()
+                || (dealer instanceof Dealer running && running.hasChanges());
     }
 
     boolean hasEnded() {

@@ -1,8 +1,8 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.DelayHost;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Deadlines;
 import java.time.Duration;
@@ -29,7 +29,13 @@ final class Epochs {
     private volatile @Nullable Epoch current;
     private @Nullable Epoch previous;
 
-    Epochs(Consensus consensus, AppliedLog applied, Answers answers, DelayHost delays, Deadlines deadlines, Runnable onChange) {
+    Epochs(
+            Consensus consensus,
+            AppliedLog applied,
+            Answers answers,
+            DelayHost delays,
+            Deadlines deadlines,
+            Runnable onChange) {
         this.consensus = consensus;
         this.applied = applied;
         this.answers = answers;

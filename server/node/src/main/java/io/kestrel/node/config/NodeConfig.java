@@ -1,12 +1,12 @@
 package io.kestrel.node.config;
 
-import java.util.function.LongSupplier;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,7 @@ public record NodeConfig(
                 NodeSize.forThisProcess(),
                 null,
                 InstantSource.system(),
- System::nanoTime,
+                System::nanoTime,
                 NodeConfig::halt);
     }
 

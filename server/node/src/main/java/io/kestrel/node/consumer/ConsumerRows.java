@@ -1,17 +1,16 @@
 package io.kestrel.node.consumer;
 
-import io.kestrel.node.delay.StoredDelay;
-import io.kestrel.node.delay.DelayClock;
 import static io.kestrel.index.encoding.TableRows.successor;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.Row;
-import io.kestrel.index.encoding.Varints;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.ParkedMessage;
 import io.kestrel.model.Position;
+import io.kestrel.node.delay.DelayClock;
+import io.kestrel.node.delay.StoredDelay;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -135,14 +134,19 @@ record ConsumerRows(long id) {
             long start = numberIn(rest(row, pages));
             for (PageRow.Message message : PageRow.decode(row.value()))
                 entries.add(new StateChanges.Entry(
-                        start + message.offset(), message.failures(), message.held(), dueNanos(message.delay(), delays)));
+                        start + message.offset(),
+                        message.failures(),
+                        message.held(),
+                        dueNanos(message.delay(), delays)));
         }
         return entries;
     }
 
     static boolean isPage(byte[] key) {
         int kindAt = STATES.length + Long.BYTES;
-        return key.length > kindAt && Arrays.equals(key, 0, STATES.length, STATES, 0, STATES.length) && key[kindAt] == 'o';
+        return key.length > kindAt
+                && Arrays.equals(key, 0, STATES.length, STATES, 0, STATES.length)
+                && key[kindAt] == 'o';
     }
 
     /** Empty if it has passed. Here and in {@link #stored}, a pause between reading the two clocks only lengthens the delay. */
@@ -231,7 +235,9 @@ record ConsumerRows(long id) {
                 for (StateChanges.Entry entry : open) {
                     boolean hasDelay = keepsDelays && entry.dueNanos().isPresent();
                     messages.add(new PageRow.Message(
-                            (int) (entry.position() - start), entry.failures(), entry.held(),
+                            (int) (entry.position() - start),
+                            entry.failures(),
+                            entry.held(),
                             hasDelay ? stored(entry.dueNanos().getAsLong(), delays) : null));
                 }
                 write(join(part('o'), bytesOf(start)), open.isEmpty() ? null : PageRow.encode(messages));

@@ -1,6 +1,5 @@
 package io.kestrel.node.consumer;
 
-import io.kestrel.node.delay.DelayClock;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
@@ -17,6 +16,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.delay.DelayClock;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
@@ -38,7 +38,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -390,7 +389,7 @@ public final class Dealer {
                         consumer,
                         lock,
                         host.state().applied(),
-delays,
+                        delays,
                         changes,
                         () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS,
                         this::hasNoLoneAttemptOut));

@@ -21,7 +21,11 @@ public final class PageRow {
     private static final int HAS_MEASURED_DELAY = 2 * StateChanges.PAGE_POSITIONS;
 
     /** @param offset from the page's start */
-    record Message(int offset, int failures, boolean held, @Nullable StoredDelay delay) {
+    record Message(
+            int offset,
+            int failures,
+            boolean held,
+            @Nullable StoredDelay delay) {
         Message portable() {
             return delay == null ? this : new Message(offset, failures, held, delay.portable());
         }
@@ -58,8 +62,8 @@ public final class PageRow {
             StoredDelay delay = offset < HAS_DELAY
                     ? null
                     : new StoredDelay(in.next(), in.next(), offset < HAS_MEASURED_DELAY ? 0 : in.next());
-            messages.add(
-                    new Message((int) (offset % StateChanges.PAGE_POSITIONS), (int) (state / 2), state % 2 == 1, delay));
+            messages.add(new Message(
+                    (int) (offset % StateChanges.PAGE_POSITIONS), (int) (state / 2), state % 2 == 1, delay));
         }
         return messages;
     }

@@ -214,8 +214,7 @@ public final class DelayClock {
     }
 
     /** An import goes by timestamps, so it must learn where they ran ahead under a delay. Returns the lead to compare the next with. */
-    private long tellExports(
-            ChainHead tip, long timestampMillis, long leadMillis, Consumer<ControlRecord> draft) {
+    private long tellExports(ChainHead tip, long timestampMillis, long leadMillis, Consumer<ControlRecord> draft) {
         UnmeasuredTime before = forExports;
         long leastLeadMillis = leadMillis;
         if (logged == null) {

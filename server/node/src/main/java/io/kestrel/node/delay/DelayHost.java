@@ -1,19 +1,12 @@
 package io.kestrel.node.delay;
 
 import io.kestrel.node.delay.previous.OutageWatch;
-import io.kestrel.node.delay.previous.Outages;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link DelayClock} needs of its node.
  *
  * @param logMillis the timestamp that a batch would get now
  */
-public record DelayHost(
-        ElapsedWatch watch,
-        LongSupplier logMillis,
-        IntSupplier writableFormat,
-        OutageWatch outages) {}
+public record DelayHost(ElapsedWatch watch, LongSupplier logMillis, IntSupplier writableFormat, OutageWatch outages) {}

@@ -1,7 +1,7 @@
 package io.kestrel.node.delay;
 
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import org.jspecify.annotations.Nullable;
 

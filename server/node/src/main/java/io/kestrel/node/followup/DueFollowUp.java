@@ -1,13 +1,13 @@
 package io.kestrel.node.followup;
 
-import io.kestrel.node.delay.ElapsedTime;
-import io.kestrel.node.delay.DelayClock;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.model.FollowUp;
+import io.kestrel.node.delay.DelayClock;
+import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -51,7 +51,8 @@ final class DueFollowUp {
             long afterMillis = FollowUpMessage.afterMillis(bytes, at, length);
             if (beganMillis + afterMillis > range.dueMillis()) return;
             var turn = new FollowUpTurn(timestampMillis + afterMillis, last);
-            found.add(new DueFollowUp(turn, range.firstDueMillis(), batch.blockAt(last).writer(last), bytes, at, length));
+            found.add(new DueFollowUp(
+                    turn, range.firstDueMillis(), batch.blockAt(last).writer(last), bytes, at, length));
         });
         if (found.size() != range.count())
             throw new DamagedIndexException(

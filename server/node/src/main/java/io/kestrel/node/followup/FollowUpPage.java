@@ -1,6 +1,5 @@
 package io.kestrel.node.followup;
 
-import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -11,6 +10,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.RequestSize;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.work.ChargedGrant;
@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -48,7 +47,13 @@ final class FollowUpPage {
     private volatile boolean lackedRoom;
 
     /** @param logMillis what the clock of delays has reached in that view */
-    FollowUpPage(FollowUpTools tools, FollowUpStep step, CostlyFollowUps costly, IndexView view, long logMillis, Charge charge) {
+    FollowUpPage(
+            FollowUpTools tools,
+            FollowUpStep step,
+            CostlyFollowUps costly,
+            IndexView view,
+            long logMillis,
+            Charge charge) {
         this.tools = tools;
         this.step = step;
         this.costly = costly;
@@ -124,8 +129,7 @@ final class FollowUpPage {
     }
 
     private static DueFollowUp readAlone(DueRange ofOne, AppliedLog applied) {
-        return LargeEntryLock.holding(
-                () -> {
+        return LargeEntryLock.holding(() -> {
             Batch batch = applied.batchAt(ofOne.last());
             return DueFollowUp.allIn(ofOne, batch, ElapsedTime.in(batch)).getFirst();
         });

@@ -1,21 +1,25 @@
 package io.kestrel.node.followup;
 
-import org.jspecify.annotations.Nullable;
-import io.kestrel.node.delay.ElapsedTime;
-import io.kestrel.node.delay.DelayHost;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.node.delay.DelayHost;
+import io.kestrel.node.delay.ElapsedTime;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the status says of follow-ups.
  *
  * @param reading null while their delays go by timestamp
  */
-record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<String> lastDecline, @Nullable ElapsedTime reading) {
+record FollowUpReport(
+        FollowUpTotals totals,
+        List<DueRange> next,
+        Optional<String> lastDecline,
+        @Nullable ElapsedTime reading) {
     static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, List.of(), Optional.empty(), null);
 
     private static final int RANGES_SHOWN = 10;
@@ -28,11 +32,14 @@ record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<Strin
                 totals.pending() > 0
                         ? DueRange.between(totals.cursor(), Long.MAX_VALUE, view, RANGES_SHOWN)
                         : List.of(),
-                FollowUpTotals.lastDeclineIn(view), ElapsedTime.in(view));
+                FollowUpTotals.lastDeclineIn(view),
+                ElapsedTime.in(view));
     }
 
     Map<String, Object> details(DelayHost delays) {
-        long nowMillis = reading == null ? delays.logMillis().getAsLong() : delays.watch().millisAfter(reading);
+        long nowMillis = reading == null
+                ? delays.logMillis().getAsLong()
+                : delays.watch().millisAfter(reading);
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("pending", totals.pending());
         details.put("committed", totals.committed());
@@ -51,7 +58,8 @@ record FollowUpReport(FollowUpTotals totals, List<DueRange> next, Optional<Strin
     private Map<String, Object> describe(DueRange range) {
         return Map.of(
                 "due",
-                Instant.ofEpochMilli(reading == null ? range.dueMillis() : reading.timestampAt(range.dueMillis())).toString(),
+                Instant.ofEpochMilli(reading == null ? range.dueMillis() : reading.timestampAt(range.dueMillis()))
+                        .toString(),
                 "position",
                 range.first(),
                 "count",

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 
 /**
  * Finds what is due in one epoch, reads it from the log, resolves it as the leader does any append, and offers it to the serial step.

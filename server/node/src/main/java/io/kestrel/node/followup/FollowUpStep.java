@@ -1,6 +1,5 @@
 package io.kestrel.node.followup;
 
-import io.kestrel.node.delay.DelayClock;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexView;
@@ -13,6 +12,7 @@ import io.kestrel.log.batch.FollowUpMessage;
 import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.delay.DelayClock;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.Waitlist;
@@ -65,7 +65,8 @@ public final class FollowUpStep {
     private int openBytes;
 
     /** @param start the end of the log when the epoch began */
-    public FollowUpStep(ChainHead start, DelayClock clock, Waitlist waitlist, Supplier<@Nullable RuleSet> sequencerRules) {
+    public FollowUpStep(
+            ChainHead start, DelayClock clock, Waitlist waitlist, Supplier<@Nullable RuleSet> sequencerRules) {
         this.sequencerRules = sequencerRules;
         this.waitlist = waitlist;
         this.clock = clock;
@@ -152,11 +153,7 @@ public final class FollowUpStep {
         long nowMillis = clock.readForRound(timestampMillis);
         for (DueRange range : scheduled)
             draft.add(new DueRange(
-                            nowMillis + range.dueMillis(),
-                            range.first(),
-                            range.last(),
-                            range.count(),
-                            range.bytes())
+                            nowMillis + range.dueMillis(), range.first(), range.last(), range.count(), range.bytes())
                     .setting());
         FollowUpTotals sum = totals().withScheduled(scheduledCount);
 

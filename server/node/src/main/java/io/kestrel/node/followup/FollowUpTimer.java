@@ -1,11 +1,11 @@
 package io.kestrel.node.followup;
 
-import io.kestrel.node.delay.ElapsedWatch;
-import io.kestrel.node.delay.ElapsedTime;
-import io.kestrel.node.delay.DelayHost;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.node.delay.DelayHost;
+import io.kestrel.node.delay.ElapsedTime;
+import io.kestrel.node.delay.ElapsedWatch;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +106,9 @@ public final class FollowUpTimer implements AutoCloseable {
         }
         if (step == null || !step.load(view)) return LONGEST_REST_MILLIS;
         long logMillis = step.clock.reachedInIndex(view.end().chain());
-        if (!step.clock.canJudge() || !state.readiness().isReady() || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
+        if (!step.clock.canJudge()
+                || !state.readiness().isReady()
+                || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
 
         step.clock.logIfDue(step.mayHavePending());
         if (step.clock.wantsToLog()) wakeCommitLoop.run();

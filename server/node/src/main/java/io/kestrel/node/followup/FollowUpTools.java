@@ -7,15 +7,9 @@ import io.kestrel.node.confirm.CrossCheck;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Workers;
 import java.time.Duration;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What follow-ups are resolved with. They share the account and the threads of requests. */
-public record FollowUpTools(
-        LocalState state,
-        MemoryAccount memory,
-        CrossCheck crossCheck,
-        Workers workers) {
+public record FollowUpTools(LocalState state, MemoryAccount memory, CrossCheck crossCheck, Workers workers) {
     /** All follow-ups count as one client, with a token of its own. */
     private static final long CLIENT = Caller.clientOf(Long.MAX_VALUE, 0);
 

@@ -1,9 +1,9 @@
 package io.kestrel.node.importing;
 
-import io.kestrel.node.consumer.PageRow;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.ControlRecord.FollowUpEnded;
 import io.kestrel.log.batch.FollowUpTurn;
+import io.kestrel.node.consumer.PageRow;
 import io.kestrel.node.followup.FollowUpTotals;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

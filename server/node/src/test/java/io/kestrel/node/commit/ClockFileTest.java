@@ -1,9 +1,9 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.node.delay.previous.OutageWatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.io.MachineBoot;
+import io.kestrel.node.delay.previous.OutageWatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,11 @@ class ClockFileTest {
         long started = trueMillis;
         clock = new SteadyClock(
                 () -> Instant.ofEpochMilli(trueMillis + error), () -> (trueMillis - started) * 1_000_000);
-        file = new ClockFile(folder, clock, () -> new MachineBoot("boot-" + bootedMillis, trueMillis - bootedMillis), new OutageWatch(() -> 0, () -> trueMillis));
+        file = new ClockFile(
+                folder,
+                clock,
+                () -> new MachineBoot("boot-" + bootedMillis, trueMillis - bootedMillis),
+                new OutageWatch(() -> 0, () -> trueMillis));
         file.restore(ClockFile.NEVER);
         file.save();
     }

@@ -66,7 +66,9 @@ public final class OutageWatch {
         long nowMillis = votersMillis.getAsLong();
         long until = Math.max(measuredHereUntil, measuredElsewhereUntil);
         if (until != 0 && until < nowMillis - SHORTEST_OUTAGE_MILLIS) {
-            LOG.info("No voter measured the last {} s, so they do not count towards delays.", (nowMillis - until) / 1000);
+            LOG.info(
+                    "No voter measured the last {} s, so they do not count towards delays.",
+                    (nowMillis - until) / 1000);
             add(Outages.of(until, nowMillis));
         }
         knowsAll = true;
