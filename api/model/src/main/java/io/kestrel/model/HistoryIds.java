@@ -20,12 +20,13 @@ public final class HistoryIds {
     private static final int OF_PREVIOUS_RELEASE = 8;
     private static final int TIME_SHIFT = 16;
     private static final int VERSION_SHIFT = 12;
+    private static final long HAS_PARENT = 1L << 11;
 
     private HistoryIds() {}
 
     /** For a history with no parent. Its base is never used. */
     public static UUID first(long nowMillis) {
-        return after(Cursors.UNFORKED, Position.START, nowMillis);
+        return draw(LEAST_BASE, nowMillis, 0);
     }
 
     /**
@@ -38,12 +39,20 @@ public final class HistoryIds {
      * @param parentsHead the furthest position that the parent is known to have had
      */
     public static UUID after(Cursors parent, Position parentsHead, long nowMillis) {
+        return draw(Math.max(LEAST_BASE, parent.highest(parentsHead)), nowMillis, HAS_PARENT);
+    }
+
+    /** If so, whoever knows of no ancestors has yet to learn them, and must not take cursors for positions. */
+    public static boolean hasParent(UUID history) {
+        return hasBase(history) && (history.getMostSignificantBits() & HAS_PARENT) != 0;
+    }
+
+    private static UUID draw(long floor, long nowMillis, long flags) {
         UUID random = UUID.randomUUID();
-        long floor = Math.max(LEAST_BASE, parent.highest(parentsHead));
         long millis = nowMillis > floor / 1000 && nowMillis < LATEST_CLOCK / 1000
                 ? nowMillis
                 : (floor + LEAP + (random.getLeastSignificantBits() & (LEAP - 1))) / 1000;
-        long rest = random.getMostSignificantBits() & ((1L << VERSION_SHIFT) - 1);
+        long rest = flags | (random.getMostSignificantBits() & (HAS_PARENT - 1));
         return new UUID(
                 millis << TIME_SHIFT | (long) WITH_BASE << VERSION_SHIFT | rest, random.getLeastSignificantBits());
     }

@@ -52,4 +52,8 @@ public record NodeStatus(
             Map<String, Object> details) {
         this(node, role, ready, leader, head, term, history, waitingFor, members, details, List.of());
     }
+
+    public NodeStatus withAncestors(List<Ancestor> changed) {
+        return new NodeStatus(node, role, ready, leader, head, term, history, waitingFor, members, details, changed);
+    }
 }

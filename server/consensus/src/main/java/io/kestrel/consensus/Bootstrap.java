@@ -26,8 +26,8 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.HistoryIds;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
@@ -66,6 +66,8 @@ final class Bootstrap {
     /** A node that joins asks again later in any case. */
     private static final Duration LINEAGE_LIMIT = Duration.ofSeconds(1);
 
+    private static final UUID NOT_DRAWN = new UUID(0, 0);
+
     private enum Step {
         LEAD,
         PLEDGE,
@@ -81,8 +83,12 @@ final class Bootstrap {
     private final SegmentLog log;
     private final Runnable onHistory;
     private final Object leading = new Object();
-    /** The same for every attempt of this process, so that a late message from one cannot spoil the next. */
-    private final UUID proposal = LostPositions.newHistory();
+
+    /** The same for every attempt that this process leads, so that a late message from one cannot spoil the next. */
+    private volatile UUID proposal = NOT_DRAWN;
+
+    /** The parent that the proposal was drawn for. Guarded by {@link #leading}. */
+    private String proposalsParent = "";
 
     private final RestoreMark restoreMark;
     private final RestoreRecord restoreRecord;
@@ -354,10 +360,22 @@ final class Bootstrap {
     private void lead() {
         synchronized (leading) {
             if (promoted) voters().keySet().forEach(voter -> ask(voter, Step.CATCH_UP));
+            if (proposal.equals(NOT_DRAWN) || !proposalsParent.equals(parent())) drawProposal();
             voters().keySet().forEach(voter -> ask(voter, Step.PLEDGE));
             takeUp(proposal, voters());
             LOG.info("Founded cluster {} with history {}", context.network().cluster(), proposal);
         }
+    }
+
+    /** No sooner than the founding, since its time must lie beyond every earlier history's cursors. */
+    private void drawProposal() {
+        proposalsParent = parent();
+        proposal = restoreMark
+                .lineageOf(NOT_DRAWN)
+                .filter(_ -> restored)
+                .map(source -> Lineage.newChildOf(
+                        source.parent(), restoreMark.parentsLineage().orElse(null), log.head()))
+                .orElseGet(() -> HistoryIds.first(System.currentTimeMillis()));
     }
 
     private synchronized void catchUp() {

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class HttpAppendTest extends HttpAppendFixture {
     @Test
     void aSeatIsSoldOnce() {
-        assertThat(append(SALE).json()).isEqualTo(json("{'first':1,'last':1,'duplicate':false}"));
-        assertThat(append(SALE).json()).isEqualTo(json("{'first':1,'last':1,'duplicate':true}"));
+        assertThat(append(SALE).json()).isEqualTo(json("{'first':1,'last':1,'cursor':1,'duplicate':false}"));
+        assertThat(append(SALE).json()).isEqualTo(json("{'first':1,'last':1,'cursor':1,'duplicate':true}"));
 
         Answer rival = append(SALE.replace("'order-17'", "'order-18','wantsMissed':true"));
         assertThat(rival.status()).isEqualTo(409);
@@ -132,9 +132,9 @@ class HttpAppendTest extends HttpAppendFixture {
         assertThat(answer.json().at("/results/0/first").asInt()).isEqualTo(1);
         assertThat(answer.json().at("/results/2/member").asInt()).isEqualTo(1);
         assertThat(get("/v1/lookup?key=order-17").json())
-                .isEqualTo(json("{'committed':true,'first':1,'last':1,'head':1}"));
+                .isEqualTo(json("{'committed':true,'first':1,'last':1,'lastCursor':1,'head':1,'cursor':1}"));
         assertThat(get("/v1/lookup?key=order-18&consistency=any").json())
-                .isEqualTo(json("{'committed':false,'head':1}"));
+                .isEqualTo(json("{'committed':false,'head':1,'cursor':1}"));
     }
 
     @Test
@@ -186,7 +186,7 @@ class HttpAppendTest extends HttpAppendFixture {
     void theIdempotencyKeyHeaderIsTheKey() {
         String sale = "{'events':[{'type':'SeatSold'}]";
         assertThat(postWithKey("/v1/append", sale + "}").json())
-                .isEqualTo(json("{'first':1,'last':1,'duplicate':false}"));
+                .isEqualTo(json("{'first':1,'last':1,'cursor':1,'duplicate':false}"));
         assertThat(postWithKey("/v1/append", sale + "}").json().get("duplicate").asBoolean())
                 .isTrue();
         assertThat(postWithKey("/v1/append", sale + ",'key':'order-17'}")

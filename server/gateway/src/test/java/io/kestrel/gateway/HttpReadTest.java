@@ -35,8 +35,8 @@ class HttpReadTest extends GatewayTest {
         post("/v1/append", "{'events':[{" + text + "},{" + binary + "}]}");
         String time = ",'timestamp':'2027-01-15T08:00:00.000Z'}";
         assertThat(post("/v1/read", "{}").json())
-                .isEqualTo(json("{'events':[{'position':1," + text + time + ",{'position':2," + binary + time
-                        + "],'head':2,'truncated':false}"));
+                .isEqualTo(json("{'events':[{'position':1,'cursor':1," + text + time + ",{'position':2,'cursor':2,"
+                        + binary + time + "],'head':2,'cursor':2,'truncated':false}"));
     }
 
     @Test
@@ -54,10 +54,10 @@ class HttpReadTest extends GatewayTest {
         store.add(4, SOLD);
         store.add(1, Event.of("Other"));
         assertThat(post("/v1/count", "{'query':" + SEAT + ",'after':1}").json())
-                .isEqualTo(json("{'count':3,'head':5}"));
+                .isEqualTo(json("{'count':3,'head':5,'cursor':5}"));
         assertThat(post("/v1/read", "{'queries':[{'query':" + SEAT + ",'count':true},{'after':5}]}")
                         .json())
-                .isEqualTo(json("{'results':[{'count':4},{'events':[],'truncated':false}],'head':5}"));
+                .isEqualTo(json("{'results':[{'count':4},{'events':[],'truncated':false}],'head':5,'cursor':5}"));
         assertThat(post("/v1/read", "{'queries':[],'limit':1}").status()).isEqualTo(400);
     }
 
@@ -67,12 +67,12 @@ class HttpReadTest extends GatewayTest {
         store.add(1, Event.of("Other"));
         assertThat(post("/v1/read", "{'query':" + SEAT + ",'newest':true,'before':4}")
                         .json())
-                .isEqualTo(json("{'newest':{'position':3,'type':'SeatSold'},'head':5}"));
+                .isEqualTo(json("{'newest':{'position':3,'cursor':3,'type':'SeatSold'},'head':5,'cursor':5}"));
         assertThat(post("/v1/read", "{'queries':[{'newest':true},{'after':5},{'newest':true,'after':5}]}")
                         .json())
                 .isEqualTo(
                         json(
-                                "{'results':[{'newest':{'position':5,'type':'Other'}},{'events':[],'truncated':false},{}],'head':5}"));
+                                "{'results':[{'newest':{'position':5,'cursor':5,'type':'Other'}},{'events':[],'truncated':false},{}],'head':5,'cursor':5}"));
         assertThat(post("/v1/read", "{'queries':[{'newest':true,'count':true}]}")
                         .status())
                 .isEqualTo(400);
@@ -169,7 +169,7 @@ class HttpReadTest extends GatewayTest {
     void progressCanBeHadAsEventsThatMoveTheResumePoint() {
         store.add(2, SOLD);
         assertThat(linesUntil(subscribe(request("/v1/subscribe?after=2&progress=events")), ""))
-                .containsExactly("event: progress", id(2), "data: {\"through\":2}");
+                .containsExactly("event: progress", id(2), "data: {\"through\":2,\"cursor\":2}");
     }
 
     @Test

@@ -50,7 +50,7 @@ class HttpRulesTest extends GatewayTest {
         store.ready = true;
         assertThat(send(putting("six-a-fan", RULE).header("Idempotency-Key", key))
                         .json())
-                .isEqualTo(json("{'position':0}"));
+                .isEqualTo(json("{'position':0,'cursor':0}"));
 
         var change = new RuleChange(
                 "six-a-fan", Rule.onPrefix("six-a-fan", "fan:", 6, "SeatSold").less("SeatRefunded"), key);

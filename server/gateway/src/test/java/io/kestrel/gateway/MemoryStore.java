@@ -10,11 +10,12 @@ import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.HistoryIds;
 import io.kestrel.model.KeyLookup;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Member;
 import io.kestrel.model.Newest;
@@ -79,7 +80,7 @@ public final class MemoryStore implements EventStore, Administration {
     static final int PAGE_EVENTS = 3;
     static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);
 
-    final UUID history = LostPositions.newHistory();
+    volatile UUID history = HistoryIds.first(System.currentTimeMillis());
     volatile List<Ancestor> ancestors = List.of();
     final AtomicInteger openSubscriptions = new AtomicInteger();
     final List<Predicate<Delivery>> shortcuts = new CopyOnWriteArrayList<>();
@@ -314,6 +315,20 @@ public final class MemoryStore implements EventStore, Administration {
                 details);
         afterStatus.run();
         return status;
+    }
+
+    /** Begins a history that keeps all of this one. Returns its base, to which the next event's cursor adds one. */
+    long restore() {
+        Position kept = head();
+        ancestors = List.of(new Ancestor(
+                history,
+                Ancestor.Cause.RESTORE,
+                new Ancestor.ForkPoint(0, kept, ""),
+                kept,
+                Ancestor.Followers.READERS,
+                true));
+        history = HistoryIds.after(Cursors.UNFORKED, kept, System.currentTimeMillis());
+        return Cursors.of(history, ancestors).cursorOf(kept.next()) - 1;
     }
 
     @Override

@@ -170,6 +170,16 @@ class TagReadsTest extends GatewayTest {
     }
 
     @Test
+    void aReadWithALostCursorIsInvalid() {
+        store.restore();
+        commit(Event.of("Sold", "seat:é"));
+
+        for (Wire.Request lost : List.of(
+                atLeast(1, 1), request(2, Read.of(SEAT.after(Position.of(1))).with(Consistency.ANY))))
+            assertThat(exchange.ask(lost).getInvalid().getKind()).isEqualTo(Wire.Invalid.Kind.OTHER_HISTORY);
+    }
+
+    @Test
     void aReadForAnotherHistoryIsInvalid() {
         exchange.sendBytes(Wire.Requests.newBuilder()
                 .addRequests(atLeast(1, 0))

@@ -13,6 +13,7 @@ import io.grpc.StatusRuntimeException;
 import io.kestrel.gateway.call.ResendKey;
 import io.kestrel.gateway.umadb.DCBGrpc;
 import io.kestrel.gateway.umadb.Uma;
+import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
@@ -466,16 +467,69 @@ class UmaDbTest extends GatewayTest {
     }
 
     @Test
-    void afterARestoreOnlyTheCallersOwnPositionIsDoubted() {
-        store.ancestors = UnpinnedAppendsTest.RESTORED_EMPTY;
+    void afterARestoreTrackingPositionsStayTheCallersOwnAndALostAfterIsRefused() {
+        long base = store.restore();
         append(tracked(1));
-        assertThat(append(unless(ALL, 0).addEvents(sold()))).isEqualTo(2);
+        assertThat(append(unless(ALL, 0).addEvents(sold()))).isEqualTo(base + 2);
         var ticket = tracked(2).addEvents(sold());
 
-        assertThat(append(ticket)).isEqualTo(3);
-        assertThat(append(ticket)).isEqualTo(3);
+        assertThat(append(ticket)).isEqualTo(base + 3);
+        assertThat(append(ticket)).isEqualTo(base + 3);
+        assertThat(trackedPosition()).isEqualTo(2);
         assertThat(failure(unless(SEAT, 3).mergeFrom(tracked(3).build()).addEvents(sold())))
-                .hasMessageContaining("would pass over the event at 3");
+                .hasMessageContaining("3 is no cursor");
+        assertThat(failure(unless(SEAT, base + 2).addEvents(sold()))).hasMessageContaining("position " + (base + 3));
+        assertThat(append(unless(SEAT, base + 3).addEvents(sold()))).isEqualTo(base + 4);
+    }
+
+    @Test
+    void afterARestoreEveryNumberIsACursorAndAReaderCrossesTheGapFromEitherSide() {
+        store.add(2, Event.of("A"));
+        long base = store.restore();
+        store.add(2, Event.of("A"));
+
+        assertThat(uma.head(Uma.HeadRequest.getDefaultInstance()).getPosition()).isEqualTo(base + 2);
+        assertRead(read(), base + 2, 1, 2, base + 1, base + 2);
+        assertRead(read().setStart(3), NO_HEAD, base + 1, base + 2);
+        assertRead(read().setStart(base + 1), NO_HEAD, base + 1, base + 2);
+        assertRead(read().setStart(base).setBackwards(true), 2, 2, 1);
+        assertThat(uma.subscribe(Uma.SubscribeRequest.newBuilder()
+                                .setAfter(base + 1)
+                                .build())
+                        .next()
+                        .getEvents(0)
+                        .getPosition())
+                .isEqualTo(base + 2);
+        List<Executable> lost = List.of(
+                () -> uma.read(read().setStart(4).build()).next(),
+                () -> uma.read(read().setAfter(3).build()).next(),
+                () -> uma.read(read().setStart(3).setBackwards(true).build()).next(),
+                () -> uma.subscribe(
+                                Uma.SubscribeRequest.newBuilder().setAfter(3).build())
+                        .next(),
+                () -> append(unless(SEAT, 3)),
+                () -> append(unless(SEAT, 3).addEvents(sold())));
+        for (Executable call : lost)
+            assertThat(assertThrows(StatusRuntimeException.class, call)).hasMessageContaining("3 is no cursor");
+    }
+
+    @Test
+    void aResendIsRecognisedThoughItsAfterIsNoCursorAnyMore() {
+        store.add(1, Event.of("A"));
+        var sale = unless(SEAT, 1).addEvents(sold());
+        append(sale);
+        store.restore();
+        store.ancestors = List.of(new Ancestor(
+                UUID.randomUUID(),
+                Ancestor.Cause.VOUCH,
+                store.ancestors.getFirst().fork(),
+                Position.START,
+                Ancestor.Followers.EVERYONE,
+                true));
+
+        assertThat(append(sale))
+                .isEqualTo(uma.head(Uma.HeadRequest.getDefaultInstance()).getPosition());
+        assertThat(store.events()).hasSize(2);
     }
 
     @Test

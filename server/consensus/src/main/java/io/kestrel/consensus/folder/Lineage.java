@@ -9,6 +9,8 @@ import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Ancestor.Cause;
+import io.kestrel.model.Cursors;
+import io.kestrel.model.HistoryIds;
 import io.kestrel.model.Position;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,6 +44,17 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
         List<Fork> forks = new ArrayList<>(List.of(fork));
         if (parents != null && parents.history.equals(fork.parent())) forks.addAll(parents.forks);
         return new Lineage(history, forks, willingBoots);
+    }
+
+    /**
+     * Draws the id of a history that is about to begin.
+     *
+     * @param parents the lineage of the parent, if that has one
+     * @param head the end of the parent's log, as far as it is known
+     */
+    public static UUID newChildOf(UUID parent, @Nullable Lineage parents, ChainHead head) {
+        Cursors cursors = Cursors.of(parent, parents == null ? List.of() : parents.ancestors());
+        return HistoryIds.after(cursors, Position.of(head.position()), System.currentTimeMillis());
     }
 
     /** The one that began this history. */

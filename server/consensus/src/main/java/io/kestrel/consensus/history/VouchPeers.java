@@ -27,8 +27,6 @@ final class VouchPeers {
     /** The base asks every voter several times meanwhile. */
     private static final Duration BEGIN_LIMIT = Duration.ofSeconds(15);
 
-    private static final int FIRST_PROTOCOL = 5;
-
     private enum Step {
         STATUS,
         WORD,
@@ -96,11 +94,11 @@ final class VouchPeers {
         return calls.stream().flatMap(call -> call.join().stream()).toList();
     }
 
-    /** The nodes that last showed a release whose pledges do not bind. */
+    /** The nodes that last showed a release that knows no cursors, and so would let a lost position pass. */
     List<String> ofAnEarlierRelease() {
         return addresses().entrySet().stream()
                 .filter(node -> network.versionsAt(node.getValue()) instanceof Versions theirs
-                        && theirs.newestProtocol() < FIRST_PROTOCOL)
+                        && theirs.newestProtocol() < Versions.PROTOCOL)
                 .map(Map.Entry::getKey)
                 .toList();
     }

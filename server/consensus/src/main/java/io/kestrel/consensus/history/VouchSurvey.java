@@ -53,6 +53,10 @@ record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
 
         /** @param willing in the order of their ids */
         record Begin(VouchStatus base, List<VouchStatus> willing, Cause cause, boolean parentDead) implements Verdict {
+            UUID newHistory() {
+                return Lineage.newChildOf(base.status().history(), lineageAmong(), base.head());
+            }
+
             /** A leader's log grows until it has pledged, so all of its term is taken over. */
             StoredPledge pledgeTo(UUID history) {
                 LogPoint end = base.lastEntry();

@@ -8,7 +8,6 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.model.Vouch;
 import io.kestrel.model.Vouch.Word;
@@ -256,7 +255,7 @@ public final class Vouching implements VouchPeers.Participant {
     private VouchAttempt begin(Verdict.Begin plan, Proposal proposal) {
         synchronized (beginning) {
             if (begun) return VouchAttempt.BEGUN;
-            StoredPledge own = plan.pledgeTo(LostPositions.newHistory());
+            StoredPledge own = plan.pledgeTo(plan.newHistory());
             pledges.setBeginning(own.history());
             List<VouchStatus> asked = new ArrayList<>();
             for (VouchStatus voter : plan.pledgers()) {

@@ -7,6 +7,7 @@ import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
@@ -33,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,7 +79,7 @@ public final class AdmissionControl {
 
     private final ConnectionLimit connections = new ConnectionLimit(Transport.mostConnections());
     final TracedResend resends = new TracedResend();
-    final UnpinnedAppends unpinned;
+    private final CursorGuard cursors;
     private final PagePool pages;
     private final ContactCheck contact;
     private final AtomicLong clients = new AtomicLong();
@@ -108,9 +110,9 @@ public final class AdmissionControl {
         this(store, null);
     }
 
-    /** @param forgottenHistory see {@link UnpinnedAppends} */
+    /** @param forgottenHistory see {@link CursorGuard} */
     public AdmissionControl(EventStore store, @Nullable UUID forgottenHistory) {
-        this.unpinned = new UnpinnedAppends(this, forgottenHistory);
+        this.cursors = new CursorGuard(store, forgottenHistory);
         this.store = store;
         this.memory = store.memory();
         this.sampler = store.sampler();
@@ -125,6 +127,10 @@ public final class AdmissionControl {
 
     public EventStore store() {
         return store;
+    }
+
+    public CursorGuard cursors() {
+        return cursors;
     }
 
     public CallSampler sampler() {
@@ -282,19 +288,24 @@ public final class AdmissionControl {
         while (unanswered.sum() > 0 && deadlineNanos - System.nanoTime() > 0) LockSupport.parkNanos(1_000_000);
     }
 
-    /**
-     * Throws only before the store has seen the group, as when the token's scope forbids it.
-     *
-     * @param pinned whether the request has named the history
-     */
-    public CompletableFuture<List<AppendResult>> append(FlatGroup group, boolean pinned, Permit permit, Caller caller) {
-        permit.token().spendOnGroupOf(group.members());
-        return pinned
-                ? appendInScope(group, permit, caller)
-                : unpinned.append(group, permit, caller, () -> appendInScope(group, permit, caller));
+    /** For a group whose numbers are as they were sent. */
+    public CompletableFuture<List<AppendResult>> appendAsSent(
+            Group sent, Numbering numbering, Permit permit, Caller caller) {
+        return numbering
+                .group(sent, caller)
+                .thenApply(converted -> {
+                    FlatGroup flat = FlatGroup.of(converted);
+                    numbering.requireCurrent();
+                    return append(flat, permit, caller);
+                })
+                .exceptionally(
+                        failure -> CompletableFuture.completedFuture(sent.answerAll(ScopedStore.notApplied(failure))))
+                .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<List<AppendResult>> appendInScope(FlatGroup group, Permit permit, Caller caller) {
+    /** For a group of positions. It throws only before the store has seen the group, as when the token's scope forbids it. */
+    public CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
+        permit.token().spendOnGroupOf(group.members());
         return permit.token().limitsTypes() || permit.token().mayMeetOthersKeys()
                 ? new ScopedStore(this, permit, caller).append(group)
                 : append(group, caller);

@@ -7,7 +7,6 @@ import io.kestrel.gateway.access.StatusFilter;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.Delivery;
@@ -86,7 +85,8 @@ public final class Call {
     private final AtomicBoolean admitted = new AtomicBoolean();
     private volatile @Nullable Thread thread;
     private volatile boolean cutOff;
-    private volatile boolean isPinned;
+    private volatile @Nullable UUID pinned;
+    private volatile @Nullable Numbering numbering;
     private volatile boolean awaitingRoom;
     private long largestRulePageBytes;
     private boolean takesBlocks;
@@ -187,20 +187,31 @@ public final class Call {
         return ended.isDone();
     }
 
-    public void requireHistory(@Nullable UUID pinned) {
-        admission.requireHistory(pinned);
-        if (pinned != null) isPinned = true;
+    /** Every call does this before it takes a number. Null names none. */
+    public void requireHistory(@Nullable UUID named) {
+        admission.requireHistory(named);
+        if (named != null) pinned = named;
+        numbering = admission.cursors().numbering(pinned);
     }
 
-    /** Blocks, and throws what the append would be answered if its {@code after} may have been lost. */
-    public void requireNoLostPosition(Append append) {
-        if (!isPinned
-                && admission.unpinned.check(FlatGroup.of(Group.of(append)), permit, caller)
-                        instanceof CompletableFuture<Void> passed) passed.join();
+    /** The same for the whole call. The other methods take positions, except those that say "as sent". */
+    public Numbering numbering() {
+        return Objects.requireNonNull(numbering, "no history has been required");
+    }
+
+    /** Blocks. It gives an append as sent its positions, for a caller that does more with it than submit it. */
+    public Append withPositions(Append sent) {
+        Limits.validate(sent);
+        try {
+            return numbering().group(Group.of(sent), caller).join().members().getFirst();
+        } catch (CompletionException failure) {
+            throw AdmissionControl.explain(failure);
+        }
     }
 
     public NodeStatus status() {
-        return StatusFilter.shownTo(permit, admission.store().status());
+        NodeStatus status = StatusFilter.shownTo(permit, admission.store().status());
+        return status.withAncestors(admission.cursors().withForgotten(status.ancestors()));
     }
 
     public Permit permit() {
@@ -250,19 +261,16 @@ public final class Call {
         return admission.store().appliedTerm();
     }
 
-    public AppendResult append(Append append) {
-        return submit(append).join();
-    }
-
-    /** Does not block. The future never fails, and completes on one of the node's threads. */
+    /** For an append as sent. Does not block. The future never fails, and completes on one of the node's threads. */
     public CompletableFuture<AppendResult> submit(Append append) {
         Limits.validate(append);
-        return commit(Group.of(append)).thenApply(List::getFirst);
+        return commitAsSent(Group.of(append)).thenApply(List::getFirst);
     }
 
+    /** For a group as sent. */
     public CompletableFuture<List<AppendResult>> submit(Group group) {
         Limits.validate(group);
-        return commit(group);
+        return commitAsSent(group);
     }
 
     /**
@@ -270,28 +278,8 @@ public final class Call {
      * deadline is near. Once an attempt has been Unknown, a later Refused does not undo that.
      */
     public AppendResult settle(Append append) {
-        return settle(() -> append(append));
-    }
-
-    /**
-     * The same, for an append that has positions which this call has read itself. Only the caller's can be of a lost history.
-     *
-     * @param readIn the history as it was before those reads
-     */
-    public AppendResult settle(Append append, Condition callers, @Nullable UUID readIn) {
         Limits.validate(append);
-        return settle(() -> {
-            if (!Objects.equals(readIn, history())) return append(append);
-            try {
-                requireNoLostPosition(new Append(append.events(), callers, append.key(), false));
-            } catch (CompletionException failure) {
-                return ScopedStore.notApplied(failure);
-            }
-            return commit(Group.of(append), true).join().getFirst();
-        });
-    }
-
-    private AppendResult settle(Supplier<AppendResult> attempt) {
+        Supplier<AppendResult> attempt = () -> commit(Group.of(append)).join().getFirst();
         AppendResult answer = attempt.get();
         while (isOpen(answer) && hasTimeToResend()) {
             LockSupport.parkNanos(this, RESEND_NANOS);
@@ -358,7 +346,7 @@ public final class Call {
     /** A worker may wait for a minute, and can send any of these again. So a shutdown does not wait for them. */
     public ConsumerCalls consumers() {
         markAnswered();
-        return new ConsumerCalls(new ScopedStore(admission, permit, caller), this::requireOpen);
+        return new ConsumerCalls(new ScopedStore(admission, permit, caller), numbering(), this::requireOpen);
     }
 
     /** Whether this node serves, but in a cluster that may still have voters of the previous release. */
@@ -399,6 +387,7 @@ public final class Call {
         return answer.handle((result, failure) -> {
             try {
                 if (failure != null) throw AdmissionControl.explain(failure);
+                numbering().requireCurrent();
                 long bytes = AnswerSize.of(result);
                 if (!AnswerSize.tryCharge(charge, bytes)) throw AdmissionControl.noRoomForAnswer(charge, bytes);
                 return result;
@@ -409,12 +398,16 @@ public final class Call {
     }
 
     public KeyLookup lookUp(String key, Consistency consistency) {
-        return admission.lookUp(key, consistency, permit, caller).join();
+        KeyLookup found = admission.lookUp(key, consistency, permit, caller).join();
+        numbering().requireCurrent();
+        return found;
     }
 
     public Snapshot snapshot(Consistency consistency) {
-        return permit.stillHoldsFor(consistency, admission.store().snapshot(consistency, caller))
+        Snapshot snapshot = permit.stillHoldsFor(consistency, admission.store().snapshot(consistency, caller))
                 .join();
+        numbering().requireCurrent();
+        return snapshot;
     }
 
     /** Lets its scans and subscriptions of the whole log have the log's blocks as they are stored. */
@@ -509,6 +502,7 @@ public final class Call {
         try (Subscription subscription =
                         admission.store().subscribe(query, after, caller).join();
                 PagePool.Slot slot = openSlot()) {
+            numbering().requireCurrent();
             // It is never answered, so a shutdown must not wait for it.
             markAnswered();
             ended.thenRun(subscription::close);
@@ -578,15 +572,34 @@ public final class Call {
         };
     }
 
-    private CompletableFuture<List<AppendResult>> commit(Group group) {
-        return commit(group, isPinned);
+    private CompletableFuture<List<AppendResult>> commitAsSent(Group group) {
+        FlatGroup flat = sampled(group);
+        return admission.cursors().hasOnlyPositions(pinned, flat)
+                ? commit(group, flat)
+                : charged(group, admission.appendAsSent(group, numbering(), permit, caller));
     }
 
-    private CompletableFuture<List<AppendResult>> commit(Group group, boolean isOfThisHistory) {
+    private CompletableFuture<List<AppendResult>> commit(Group group) {
+        return commit(group, sampled(group));
+    }
+
+    private CompletableFuture<List<AppendResult>> commit(Group group, FlatGroup flat) {
+        try {
+            numbering().requireCurrent();
+        } catch (UnavailableException moved) {
+            return CompletableFuture.completedFuture(group.answerAll(moved.asRefusal()));
+        }
+        return charged(group, admission.append(flat, permit, caller));
+    }
+
+    private FlatGroup sampled(Group group) {
         FlatGroup flat = FlatGroup.of(group);
         if (!hasAppended) admission.sampler().append(permit.token().name(), flat);
         hasAppended = true;
-        CompletableFuture<List<AppendResult>> outcome = admission.append(flat, isOfThisHistory, permit, caller);
+        return flat;
+    }
+
+    private CompletableFuture<List<AppendResult>> charged(Group group, CompletableFuture<List<AppendResult>> outcome) {
         Charge charge = caller.charge().retain();
         return outcome.handle((answers, failure) -> {
             try {

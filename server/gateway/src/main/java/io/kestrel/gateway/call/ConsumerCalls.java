@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One call about consumers, in either protocol. It checks the request, and blocks. See {@link Consumers}. */
+/** One call about consumers, in either protocol. It checks the request, takes its numbers as sent, and blocks. See {@link Consumers}. */
 public final class ConsumerCalls {
     /** A deadline that lies this far beyond the wait leaves time for the last question to the leader. */
     private static final long LAST_QUESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -42,14 +42,17 @@ public final class ConsumerCalls {
     private final Caller caller;
     private final ScopedStore scoped;
     private final Permit permit;
+    private final Numbering numbering;
     private final Runnable requireOpen;
 
     /** @param requireOpen throws once the client has gone, or its token has been revoked */
-    ConsumerCalls(ScopedStore scoped, Runnable requireOpen) {
+    ConsumerCalls(ScopedStore scoped, Numbering numbering, Runnable requireOpen) {
         this.store = scoped.admission().store().consumers();
         store.requireAvailable();
         this.caller = scoped.caller();
         this.scoped = scoped;
+        this.numbering = numbering;
+        numbering.requireCurrent();
         this.permit = scoped.permit();
         this.requireOpen = requireOpen;
     }
@@ -58,7 +61,7 @@ public final class ConsumerCalls {
         ConsumerLimits.validate(consumer);
         ScopeCheck.require(permit, "query", consumer.query());
         allowed(consumer.name());
-        return store.put(consumer, valid(key), caller);
+        return store.put(consumer.after(numbering.position("after", consumer.after())), valid(key), caller);
     }
 
     public boolean delete(String consumer, @Nullable String key) {
@@ -147,7 +150,8 @@ public final class ConsumerCalls {
     }
 
     public List<ParkedMessage> parked(String consumer, Position after, Consistency consistency) {
-        List<ParkedMessage> page = store.parked(allowed(consumer, consistency), after, consistency, caller);
+        List<ParkedMessage> page =
+                store.parked(allowed(consumer, consistency), numbering.position("after", after), consistency, caller);
         long bytes = page.stream()
                 .mapToLong(parked -> 128 + 3L * parked.error().length())
                 .sum();
@@ -156,11 +160,15 @@ public final class ConsumerCalls {
     }
 
     public long replay(String consumer, @Nullable Position position, @Nullable String key) {
-        return store.replay(allowed(consumer), position, valid(key), caller);
+        return store.replay(
+                allowed(consumer),
+                position == null ? null : numbering.position("position", position),
+                valid(key),
+                caller);
     }
 
     public long discard(String consumer, Position position, @Nullable String key) {
-        return store.discard(allowed(consumer), position, valid(key), caller);
+        return store.discard(allowed(consumer), numbering.position("position", position), valid(key), caller);
     }
 
     private static @Nullable String valid(@Nullable String key) {

@@ -3,6 +3,7 @@ package io.kestrel.gateway.grpc;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.Numbering;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
@@ -45,7 +46,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     private long id;
     private long answerBytes;
     private boolean admitted;
-    private boolean isPinned;
+    private @Nullable UUID pinned;
     private boolean isAppend;
     private boolean lone;
     private int members;
@@ -65,11 +66,13 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
         CompletableFuture<?> outcome;
         try {
             admission.requireHistory(pinned);
-            isPinned = pinned != null;
+            this.pinned = pinned;
             admission.admit();
             admitted = true;
             permit.token().spendRequest();
             ExchangeRequest request = bytes.decode(charge);
+            if (request.ask() instanceof ExchangeRequest.Flat(FlatGroup flat)
+                    && !admission.cursors().hasOnlyPositions(pinned, flat)) request = bytes.parse(charge);
             boolean appends = request.ask().writes();
             permit.require(appends ? Grant.APPEND : Grant.READ);
             id = request.id();
@@ -119,7 +122,10 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
                 if (appending.lone()) Limits.validate(group.members().getFirst());
                 else Limits.validate(group);
                 noteMembers(appending);
-                yield append(FlatGroup.of(group), permit, caller);
+                FlatGroup flat = FlatGroup.of(group);
+                yield admission.cursors().hasOnlyPositions(pinned, flat)
+                        ? append(flat, permit, caller)
+                        : appendAsSent(group, flat, permit, caller);
             }
             case ExchangeRequest.Abandoning(String key) -> {
                 Limits.validateKey(key);
@@ -128,18 +134,29 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
                 yield append(FlatGroup.of(group), permit, caller);
             }
             case ExchangeRequest.Reading(Read read) -> {
-                CompletableFuture<ReadResult> answer = admission.read(read, permit, caller);
+                CompletableFuture<ReadResult> answer =
+                        admission.read(numbering().read(read), permit, caller);
                 admission.sampler().read(permit.token().name(), read.selections());
                 yield answer;
             }
             case ExchangeRequest.LookingUp(String key, Consistency consistency) ->
-                admission.lookUp(key, consistency, permit, caller);
+                admission.lookUp(key, numbering().consistency(consistency), permit, caller);
         };
     }
 
     private CompletableFuture<List<AppendResult>> append(FlatGroup group, Permit permit, Caller caller) {
         admission.sampler().append(permit.token().name(), group);
-        return admission.append(group, isPinned, permit, caller);
+        return admission.append(group, permit, caller);
+    }
+
+    private CompletableFuture<List<AppendResult>> appendAsSent(
+            Group group, FlatGroup flat, Permit permit, Caller caller) {
+        admission.sampler().append(permit.token().name(), flat);
+        return admission.appendAsSent(group, numbering(), permit, caller);
+    }
+
+    private Numbering numbering() {
+        return admission.cursors().numbering(pinned);
     }
 
     @Override

@@ -82,8 +82,13 @@ final class RequestsReader {
         ExchangeRequest decode(Charge charge) {
             return PlainRequest.tryRead(bytes, offset, length, charge) instanceof ExchangeRequest plain
                     ? plain
-                    : ExchangeRequest.of(
-                            RequestParser.parse(Wire.Request.getDefaultInstance(), bytes, offset, length, charge));
+                    : parse(charge);
+        }
+
+        /** The slow way, which gives the model. */
+        ExchangeRequest parse(Charge charge) {
+            return ExchangeRequest.of(
+                    RequestParser.parse(Wire.Request.getDefaultInstance(), bytes, offset, length, charge));
         }
 
         /** For a request that was not or could not be decoded. It is 0 if even that cannot be found. */

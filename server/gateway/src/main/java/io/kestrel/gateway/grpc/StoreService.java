@@ -4,6 +4,7 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.model.Append;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Position;
@@ -62,7 +63,7 @@ final class StoreService {
     }
 
     private static void read(Wire.Read request, Call call, Service.Out<ReadResult> out) {
-        Read read = FromWire.read(request);
+        Read read = call.numbering().read(FromWire.read(request));
         out.when(call.submit(read), result -> result);
         call.countAsRead(read.selections());
     }
@@ -78,24 +79,28 @@ final class StoreService {
 
     private static Wire.KeyLookup lookUp(Wire.LookUp request, Call call) {
         return ToWire.keyLookup(
-                call.lookUp(request.getKey(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
+                call.lookUp(request.getKey(), consistency(request.hasAtLeast(), request.getAtLeast(), call)));
     }
 
     private static Wire.RuleList listRules(Wire.ListRulesRequest request, Call call) {
         return RuleWire.toWire(
-                call.rules(request.getAfter(), FromWire.consistency(request.hasAtLeast(), request.getAtLeast())));
+                call.rules(request.getAfter(), consistency(request.hasAtLeast(), request.getAtLeast(), call)));
+    }
+
+    private static Consistency consistency(boolean hasAtLeast, long atLeast, Call call) {
+        return call.numbering().consistency(FromWire.consistency(hasAtLeast, atLeast));
     }
 
     private static void scan(Wire.ScanRequest request, Call call, Service.Out<EventPage> out) {
         if (out.acceptsBlocks()) call.takeBlocks();
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
-        Selection selection = FromWire.selection(request.getSelection());
+        Selection selection = call.numbering().selection(FromWire.selection(request.getSelection()));
         call.validate(selection.query());
         if (selection.mode() == Selection.Mode.NEWEST || selection.mode() == Selection.Mode.SUM)
             throw InvalidRequestException.malformed(
                     "mode", "is " + selection.mode() + ", which has no events to scan; use Read");
         call.countAsRead(List.of(selection));
-        Snapshot snapshot = call.snapshot(FromWire.consistency(request.hasAtLeast(), request.getAtLeast()));
+        Snapshot snapshot = call.snapshot(consistency(request.hasAtLeast(), request.getAtLeast(), call));
         String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {
             out.accept(new EventPage(call.count(snapshot, selection), snapshot.head(), history));
@@ -120,7 +125,7 @@ final class StoreService {
     private static void subscribe(Wire.SubscribeRequest request, Call call, Service.Out<EventPage> out) {
         call.requireHistory(FromWire.uuid("history", request.getHistory()));
         if (out.acceptsBlocks()) call.takeBlocks();
-        Position after = FromWire.position("after", request.getAfter());
+        Position after = call.numbering().position("after", FromWire.position("after", request.getAfter()));
         call.subscribe(
                 FromWire.query(request.getQuery()),
                 after,

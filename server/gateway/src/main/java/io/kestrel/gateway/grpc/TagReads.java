@@ -70,7 +70,8 @@ final class TagReads {
                     || !(admission.store().index() instanceof IndexAccess index)
                     || !(index.view() instanceof IndexView view)
                     || admission.isClosing()
-                    || !mayRead(pinned)) return false;
+                    || !mayRead(pinned)
+                    || !hasOnlyPositions(read, pinned)) return false;
             if (!read.isFresh() && view.head() >= read.atLeast()) return answer(read, index, view, arrivalNanos);
             if (queue.isFull()
                     || !(stream.client().requests().tryCharge(WAITER_BYTES + length) instanceof Charge charge))
@@ -98,6 +99,13 @@ final class TagReads {
     private boolean mayRead(@Nullable UUID pinned) {
         return permit.token().grants(Grant.READ)
                 && (pinned == null || pinned.equals(admission.store().history()));
+    }
+
+    private boolean hasOnlyPositions(TagRead read, @Nullable UUID pinned) {
+        long furthest = read.isFresh() ? 0 : read.atLeast();
+        for (int i = 0; i < read.size(); i++)
+            furthest = Math.max(furthest, read.question(i).after());
+        return admission.cursors().isPosition(pinned, furthest);
     }
 
     private boolean answer(TagRead read, IndexAccess index, IndexView view, long arrivalNanos) {

@@ -4,6 +4,7 @@ import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.StatusFilter;
 import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.model.Ancestor;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -83,6 +84,7 @@ final class AdminRoutes {
                 .field("ready", status.ready())
                 .field("leader", status.leader())
                 .field("head", status.head())
+                .field("cursor", Cursors.of(status).cursorOf(status.head()))
                 .field("term", status.term())
                 .field("history", status.history())
                 .name("ancestors")
@@ -102,7 +104,8 @@ final class AdminRoutes {
                         .field("hash", ancestor.fork().hash()))
                 .field("sharedThrough", ancestor.sharedThrough())
                 .field("followers", ancestor.followers().name().toLowerCase(Locale.ROOT))
-                .field("sameCluster", ancestor.sameCluster()));
+                .field("sameCluster", ancestor.sameCluster())
+                .field("forgotten", ancestor.forgotten()));
     }
 
     private static void member(Member member, JsonOut out) {

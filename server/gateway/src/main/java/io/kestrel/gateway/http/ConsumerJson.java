@@ -132,12 +132,12 @@ final class ConsumerJson {
         out.object(() -> out.field("name", consumer.name())
                 .name("query")
                 .object(() -> write(consumer.query(), out))
-                .field("after", consumer.after())
+                .cursor("after", consumer.after())
                 .field("orderBy", consumer.orderBy())
                 .field("maxAttempts", consumer.maxAttempts())
                 .field("ackWithinMillis", consumer.ackWithin().toMillis())
                 .field("strict", consumer.strict())
-                .field("position", status.position())
+                .position("position", status.position())
                 .field("lagEvents", status.lagEvents())
                 .field("lagMillis", status.lagMillis())
                 .field("parked", status.parked()));
@@ -158,7 +158,7 @@ final class ConsumerJson {
     }
 
     static void write(ParkedMessage parked, JsonOut out) {
-        out.object(() -> out.field("position", parked.position())
+        out.object(() -> out.position("position", parked.position())
                 .field("last", parked.last())
                 .field("attempts", parked.attempts())
                 .field("error", parked.error()));

@@ -9,6 +9,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
@@ -34,37 +35,48 @@ final class DcbRoutes {
     private static void read(Request request, Call call, Response response) {
         Selection everything = Selection.events(request.jsonParameter("query", FromJson::query, Query.ALL));
         call.validate(everything.query());
-        Selection selection = request.jsonParameter("options", in -> narrow(everything, in), everything);
+        Selection selection =
+                call.numbering().selection(request.jsonParameter("options", in -> narrow(everything, in), everything));
         call.countAsRead(List.of(selection));
         Snapshot snapshot = call.snapshot(Consistency.FRESH);
-        response.json(out ->
-                out.array(() -> call.scan(snapshot, selection, (events, _) -> events.forEach(out::event))));
+        Cursors cursors = call.numbering().requireCursors();
+        response.json(out -> out.array(() -> call.scan(
+                snapshot,
+                selection,
+                (events, _) -> events.forEach(stored ->
+                        out.object(() -> out.field("position", cursors.cursorOf(stored.position()))
+                                .storedFields(stored))))));
     }
 
     private static void append(Request request, Call call, Response response) {
         long startNanos = System.nanoTime();
         Append append = request.json(DcbRoutes::append);
         call.makeRoomToSettle();
-        if (keyOf(request, append, call) instanceof String key) append = append.withKey(key);
+        // The key is made from the request as it was sent.
+        Append sent = keyOf(request, append, call) instanceof String key ? append.withKey(key) : append;
+        Cursors cursors = call.numbering().requireCursors();
         // A caller's own key says which request this is, whatever its events look like.
-        AppendResult answer =
-                request.idempotencyKey() == null ? settleKeyless(request, append, call) : call.settle(append);
+        AppendResult answer = request.idempotencyKey() == null
+                ? settleKeyless(request, sent, call)
+                : call.settle(call.withPositions(sent));
         boolean failed = answer instanceof AppendResult.Conflict;
         if (!failed && !(answer instanceof AppendResult.Committed)) {
-            HttpAnswers.send(response, answer, append.key());
+            HttpAnswers.send(response, answer, sent.key());
             return;
         }
         response.json(out -> out.object(() -> {
             out.field("appendConditionFailed", failed)
                     .field("durationInMicroseconds", (System.nanoTime() - startNanos) / 1000);
-            if (answer instanceof AppendResult.Committed committed) out.field("position", committed.last());
+            if (answer instanceof AppendResult.Committed committed)
+                out.field("position", cursors.cursorOf(committed.last()));
         }));
     }
 
-    private static AppendResult settleKeyless(Request request, Append append, Call call) {
+    private static AppendResult settleKeyless(Request request, Append sent, Call call) {
+        Append append = call.withPositions(sent);
         AppendResult answer = call.settle(append);
-        if (TracedResend.isAbandoned(answer) && keyOf(request, append, call) instanceof String shared)
-            answer = call.settle(append.withKey(shared));
+        if (TracedResend.isAbandoned(answer) && keyOf(request, sent, call) instanceof String shared)
+            answer = call.settle(call.withPositions(sent.withKey(shared)));
         if (answer instanceof AppendResult.Conflict conflict
                 && conflict.cause() instanceof AppendResult.BrokenClause broken
                 && TracedResend.find(call, append.events(), () -> firstBreaking(append, broken, call))

@@ -34,7 +34,7 @@ final class EventStream {
 
     static void serve(Request request, Call call, Response response) {
         Query query = request.jsonParameter("query", FromJson::query, Query.ALL);
-        ResumePoint point = ResumePoint.of(request);
+        ResumePoint point = ResumePoint.of(request, call.numbering());
         boolean progressAsEvents = switch (Objects.requireNonNullElse(request.parameter("progress"), "comments")) {
             case "comments" -> false;
             case "events" -> true;
@@ -47,11 +47,7 @@ final class EventStream {
         };
         UUID history = point.requireValidAt(call);
         var stream = new EventStream(response, history, point, progressAsEvents, wholeAppends);
-        Runnable onOpen = () -> {
-            ResumePoint.requireStill(history, call);
-            stream.open();
-        };
-        call.subscribe(query, point.after(), onOpen, delivery -> stream.send(delivery, termForIds(call)));
+        call.subscribe(query, point.after(), stream::open, delivery -> stream.send(delivery, termForIds(call)));
     }
 
     /** None while the reader may come back to a node of the previous release, which would refuse such an id for good. */
@@ -81,10 +77,11 @@ final class EventStream {
                     .raw("\n\n");
         Position through = delivery.through();
         if (events.isEmpty() || through.isAfter(events.getLast().position())) {
-            out.raw(
-                    progressAsEvents
-                            ? "event: progress\n" + idPrefix + through + "\ndata: {\"through\":" + through + "}\n\n"
-                            : ": progress " + through + "\n\n");
+            if (progressAsEvents)
+                out.raw("event: progress\n" + idPrefix + through + "\ndata: ")
+                        .object(() -> out.position("through", through))
+                        .raw("\n\n");
+            else out.raw(": progress ").rawCursor(through).raw("\n\n");
         }
         if (term == 0 || (events.isEmpty() && !progressAsEvents)) return;
         Position last = progressAsEvents ? through : events.getLast().position();

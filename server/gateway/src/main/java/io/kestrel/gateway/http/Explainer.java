@@ -50,19 +50,20 @@ final class Explainer {
         this.head = head;
     }
 
-    static Explanation explain(Append append, Call call) {
+    static Explanation explain(Append sent, Call call) {
+        Append append = call.withPositions(sent);
         ReceiptCheck receipt =
                 append.extras().ack() instanceof Receipt ack ? new ReceiptCheck(call.isCurrent(ack)) : null;
         DryRun run = call.dryRun(append, receipt != null && receipt.holds());
         var explainer = new Explainer(append, call, run.key().head());
         if (!(run.answer() instanceof AppendResult answer)) throw explainer.beyondHead();
-        call.requireNoLostPosition(append);
         List<BalanceCheck> balances = new ArrayList<>(explainer.limits());
         balances.addAll(explainer.rules(run.rules()));
         DeadlineCheck deadline = append.extras().notAfter() instanceof Instant notAfter
                 ? new DeadlineCheck(notAfter, run.timestamp())
                 : null;
-        return new Explanation(run.key(), answer, receipt, explainer.clauses(), deadline, balances);
+        return new Explanation(
+                run.key(), answer, receipt, explainer.clauses(sent.condition().clauses()), deadline, balances);
     }
 
     private InvalidRequestException beyondHead() {
@@ -76,10 +77,11 @@ final class Explainer {
                         .formatted(clauses.get(first).after(), head)));
     }
 
-    private List<ClauseCheck> clauses() {
-        return append.condition().clauses().stream()
-                .map(clause -> new ClauseCheck(clause, count(clause.query(), clause.after())))
-                .toList();
+    private List<ClauseCheck> clauses(List<Clause> asSent) {
+        List<ClauseCheck> checks = new ArrayList<>();
+        for (Clause clause : append.condition().clauses())
+            checks.add(new ClauseCheck(asSent.get(checks.size()), count(clause.query(), clause.after())));
+        return checks;
     }
 
     private List<BalanceCheck> limits() {

@@ -86,7 +86,7 @@ record Explanation(
             out.name("clauses").array(() -> clauses.forEach(check -> write(check, out)));
             if (deadline != null) out.name("deadline").object(() -> write(deadline, out));
             out.name("balances").array(() -> balances.forEach(check -> write(check, out)));
-            out.field("head", key.head());
+            out.position("head", key.head());
         });
     }
 
@@ -94,7 +94,10 @@ record Explanation(
     static void writeKey(KeyLookup lookup, JsonOut out) {
         AppendResult.Committed committed = lookup.committed();
         out.field("committed", committed != null);
-        if (committed != null) out.field("first", committed.first()).field("last", committed.last());
+        if (committed != null)
+            out.field("first", committed.first())
+                    .field("last", committed.last())
+                    .cursor("lastCursor", committed.last());
         if (lookup.declined() instanceof AppendResult.Declined declined)
             out.name("declined").object(() -> HttpAnswers.declined(out, declined));
     }

@@ -63,7 +63,7 @@ final class HttpAnswers {
                     if (earlier != null)
                         out.name("earlier")
                                 .object(() ->
-                                        out.field("first", earlier.first()).field("last", earlier.last()));
+                                        out.field("first", earlier.first()).position("last", earlier.last()));
                 }));
     }
 
@@ -119,7 +119,7 @@ final class HttpAnswers {
         out.object(() -> {
             switch (answer) {
                 case Committed(Position first, Position last, boolean duplicate) ->
-                    out.field("first", first).field("last", last).field("duplicate", duplicate);
+                    out.field("first", first).position("last", last).field("duplicate", duplicate);
                 case Conflict conflict -> conflict(out, conflict);
                 case Refused(String reason, Duration retryAfter) ->
                     out.field("error", "refused")
@@ -153,7 +153,7 @@ final class HttpAnswers {
                 out.field("consumer", consumer).field("staleReceipt", true);
             case Abandoned() -> out.field("abandoned", true);
         }
-        out.field("position", declined.position()).field("duplicate", declined.duplicate());
+        out.position("position", declined.position()).field("duplicate", declined.duplicate());
     }
 
     private static void invalid(JsonOut out, Invalid invalid) {
@@ -172,7 +172,7 @@ final class HttpAnswers {
                                 "the event at position %s breaks clause %d; read and decide again"
                                         .formatted(position, clause))
                         .field("clause", clause)
-                        .field("position", position);
+                        .position("position", position);
             case FailedMember(int member) ->
                 out.field("message", "member %d did not newly commit, and this one assumed it".formatted(member))
                         .field("member", member);
@@ -182,7 +182,7 @@ final class HttpAnswers {
         out.name("missed")
                 .object(() -> out.name("events")
                         .array(() -> missed.events().forEach(out::event))
-                        .field("head", missed.head())
+                        .position("head", missed.head())
                         .field("truncated", missed.truncated()));
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
@@ -38,12 +39,19 @@ final class JsonOut {
             .setRootValueSeparator("");
 
     private final JsonGenerator json;
+    private final @Nullable Cursors cursors;
 
     private interface Write {
         void run() throws IOException;
     }
 
     JsonOut(OutputStream out) {
+        this(out, null);
+    }
+
+    /** @param cursors null if they are not known, and none is then written */
+    JsonOut(OutputStream out, @Nullable Cursors cursors) {
+        this.cursors = cursors;
         try {
             json = FACTORY.createGenerator(out);
         } catch (IOException e) {
@@ -72,6 +80,20 @@ final class JsonOut {
         return name(name).value(value);
     }
 
+    /** The position that an object is about, and beside it the {@code cursor}, which is what callers store and send back. */
+    JsonOut position(String name, Position position) {
+        return field(name, position).cursor("cursor", position);
+    }
+
+    JsonOut cursor(String name, Position position) {
+        return cursors == null ? this : field(name, cursors.cursorOf(position));
+    }
+
+    /** For a comment in a stream of events. */
+    JsonOut rawCursor(Position position) {
+        return cursors == null ? this : raw(Long.toString(cursors.cursorOf(position)));
+    }
+
     /** The fields of an event, without its position. */
     JsonOut eventFields(Event event) {
         field("type", event.type()).field("tags", event.tags());
@@ -85,6 +107,12 @@ final class JsonOut {
         return this;
     }
 
+    /** Those, and what the store has added but for its position. */
+    JsonOut storedFields(StoredEvent stored) {
+        eventFields(stored.event()).field("timestamp", stored.timestamp());
+        return stored.writer().isEmpty() ? this : field("writer", stored.writer());
+    }
+
     JsonOut event(StoredEvent stored) {
         return event(stored, false);
     }
@@ -92,8 +120,7 @@ final class JsonOut {
     /** Programs compare the events of different queries, so the one field that depends on the query is given only on request. */
     JsonOut event(StoredEvent stored, boolean wholeAppends) {
         return object(() -> {
-            field("position", stored.position()).eventFields(stored.event()).field("timestamp", stored.timestamp());
-            if (!stored.writer().isEmpty()) field("writer", stored.writer());
+            position("position", stored.position()).storedFields(stored);
             if (wholeAppends) field("lastOfAppend", stored.lastOfAppend());
         });
     }

@@ -1,5 +1,6 @@
 package io.kestrel.gateway.http;
 
+import io.kestrel.gateway.call.Numbering;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
@@ -25,6 +26,11 @@ record Reach(boolean fresh, Position atLeast) {
             case "any" -> false;
             default -> throw InvalidRequestException.malformed("consistency", "must be \"fresh\" or \"any\"");
         };
+    }
+
+    /** With the position for the number that was sent. */
+    Reach in(Numbering numbering) {
+        return new Reach(fresh, numbering.position("atLeast", atLeast));
     }
 
     /** Null if it asks for both. */

@@ -3,6 +3,7 @@ package io.kestrel.gateway.http;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.AnswerSize;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to one request. A short body leaves in one piece; a long one leaves in chunks, as fast as the client takes
@@ -42,6 +44,7 @@ final class Response {
     private final Body body = new Body();
     private HttpResponseStatus status = HttpResponseStatus.OK;
     private Runnable awaitWritable = () -> {};
+    private @Nullable Cursors cursors;
     private boolean begun;
     private boolean toEventSource;
     private boolean closesIfRefused;
@@ -51,6 +54,10 @@ final class Response {
         this.channel = channel;
         this.chunksAllowed = chunksAllowed;
         this.onLastWrite = onLastWrite;
+    }
+
+    void numberBy(@Nullable Cursors known) {
+        cursors = known;
     }
 
     void json(Consumer<JsonOut> content) {
@@ -76,7 +83,7 @@ final class Response {
         status = newStatus;
         body.buffer.reset();
         header("Content-Type", "application/json");
-        JsonOut out = new JsonOut(body);
+        JsonOut out = new JsonOut(body, cursors);
         content.accept(out);
         out.raw("\n").close();
         finish();
@@ -111,7 +118,7 @@ final class Response {
 
     /** Sends the next piece of such a body. No buffer is kept until the next, which may be long in coming. */
     void piece(Consumer<JsonOut> content) {
-        JsonOut out = new JsonOut(body);
+        JsonOut out = new JsonOut(body, cursors);
         content.accept(out);
         out.close();
         flush();

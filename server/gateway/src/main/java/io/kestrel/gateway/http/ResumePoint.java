@@ -1,7 +1,9 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.Numbering;
 import io.kestrel.model.Ancestor;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Position;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@code HISTORY:POSITION}. An id with no event, {@code HISTORY.TERM:POSITION}, follows each delivery, and proves to a later
  * history that a vouch has kept it.
  *
- * @param history null if the reader gave only a position, and so takes it as one of this cluster's
+ * @param history null if the reader gave only a cursor
  * @param term of an entry that was committed at or after that position, or 0
  */
 record ResumePoint(@Nullable UUID history, long term, Position after) {
@@ -26,8 +28,15 @@ record ResumePoint(@Nullable UUID history, long term, Position after) {
     private static final char BEFORE_TERM = '.';
     private static final Duration RETRY_AFTER = Duration.ofMillis(200);
 
+    static ResumePoint of(Request request, Numbering numbering) {
+        ResumePoint sent = asSent(request);
+        return sent.history != null && !Cursors.isBeyondPositions(sent.after.value())
+                ? sent
+                : new ResumePoint(sent.history, sent.term, numbering.position("after", sent.after));
+    }
+
     /** A client that reconnects repeats its first URL, so the header wins. */
-    static ResumePoint of(Request request) {
+    private static ResumePoint asSent(Request request) {
         var inUrl = parse(
                 "history",
                 Objects.requireNonNullElse(request.parameter("history"), ""),
@@ -36,7 +45,7 @@ record ResumePoint(@Nullable UUID history, long term, Position after) {
         if (id.isEmpty()) return inUrl;
         int separator = id.indexOf(SEPARATOR);
         if (separator == 0)
-            throw InvalidRequestException.malformed(LAST_EVENT_ID, "must be an event's id, or a position");
+            throw InvalidRequestException.malformed(LAST_EVENT_ID, "must be an event's id, or a cursor");
         Position after = Position.of(Request.wholeNumber(LAST_EVENT_ID, id.substring(separator + 1)));
         return separator < 0
                 ? new ResumePoint(inUrl.history, 0, after)
@@ -76,11 +85,5 @@ record ResumePoint(@Nullable UUID history, long term, Position after) {
                 .isPresent();
         if (!follows) call.requireHistory(history);
         return current;
-    }
-
-    /** A node may enter another history between the check and the subscription. */
-    static void requireStill(UUID checked, Call call) {
-        if (!checked.equals(call.history()))
-            throw new UnavailableException("this node has just entered another history", RETRY_AFTER);
     }
 }

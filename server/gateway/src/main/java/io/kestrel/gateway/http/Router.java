@@ -85,6 +85,7 @@ final class Router {
             if (request.hasBody() && !route.takesBody())
                 throw InvalidRequestException.malformed("body", "is not read by a " + route.method() + "; send none");
             call.requireHistory(FromWire.uuid(HISTORY, request.header(HISTORY)));
+            response.numberBy(call.numbering().cursors());
             permit.audited(
                     () -> AuditedArguments.ofJson(request.body()),
                     () -> route.handler().handle(request, call, response));

@@ -49,7 +49,7 @@ record RuleRoutes(Administration admin) {
         response.json(out -> out.object(() -> out.name("rules")
                 .array(() -> truncated.set(writeAll(first, request.parameter("tag"), limit, call, out)))
                 .field("truncated", truncated.get())
-                .field("head", first.head())));
+                .position("head", first.head())));
     }
 
     /** Returns whether the limit cut the list short. Given a tag, it writes only the rules that cover it. */
@@ -79,7 +79,7 @@ record RuleRoutes(Administration admin) {
     }
 
     private static RuleList firstPage(String afterName, Request request, Call call) {
-        return Reach.of(request).satisfy(wanted -> call.rules(afterName, wanted), RuleList::head);
+        return Reach.of(request).in(call.numbering()).satisfy(wanted -> call.rules(afterName, wanted), RuleList::head);
     }
 
     private void set(Request request, Call call, Response response) {
@@ -103,7 +103,7 @@ record RuleRoutes(Administration admin) {
             HttpAnswers.send(response, new AppendResult.Unknown(String.valueOf(unsettled.getMessage())), key);
             return;
         }
-        response.json(out -> out.object(() -> out.field("position", position)));
+        response.json(out -> out.object(() -> out.position("position", position)));
     }
 
     private void check(Request request, Call call, Response response) {
@@ -113,7 +113,7 @@ record RuleRoutes(Administration admin) {
             out.name("violations")
                     .array(() -> page.violations().forEach(found -> out.object(() -> write(found, out))))
                     .field("checked", page.checked())
-                    .field("head", page.head());
+                    .position("head", page.head());
             if (!page.resumeAfter().isEmpty()) out.field("resumeAfter", page.resumeAfter());
         }));
     }

@@ -2,6 +2,7 @@ package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
+import io.kestrel.gateway.call.Numbering;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -99,8 +100,12 @@ final class StoreRoutes {
                 answers -> response.appended(answers, call, () -> HttpAnswers.send(response, group, answers)));
     }
 
-    private static void read(FromJson.ReadRequest read, Call call, Response response) {
-        List<Selection> selections = read.selections();
+    private static void read(FromJson.ReadRequest sent, Call call, Response response) {
+        Numbering numbering = call.numbering();
+        List<Selection> selections =
+                sent.selections().stream().map(numbering::selection).toList();
+        var read = new FromJson.ReadRequest(
+                selections, sent.several(), sent.wholeAppends(), sent.reach().in(numbering));
         if (read.several()) Limits.validate(new Read(selections, Consistency.ANY));
         for (Selection each : selections) call.validate(each.query());
         call.countAsRead(selections);
@@ -143,7 +148,7 @@ final class StoreRoutes {
             if (read.several())
                 out.name("results").array(() -> selections.forEach(each -> out.object(() -> result.accept(each, out))));
             else result.accept(selections.getFirst(), out);
-            out.field("head", head);
+            out.position("head", head);
         }));
     }
 
@@ -180,15 +185,16 @@ final class StoreRoutes {
         if (selection.mode() == Selection.Mode.COUNT) out.field("count", found.count());
         else if (selection.mode() == Selection.Mode.SUM) out.field("sum", found.sum());
         else if (found.newest() instanceof Newest(Position position, String type))
-            out.name("newest").object(() -> out.field("position", position).field("type", type));
+            out.name("newest").object(() -> out.position("position", position).field("type", type));
     }
 
     private static void lookUp(Request request, Call call, Response response) {
         String key = Objects.requireNonNullElse(request.parameter("key"), "");
-        KeyLookup lookup = Reach.of(request).satisfy(wanted -> call.lookUp(key, wanted), KeyLookup::head);
+        KeyLookup lookup =
+                Reach.of(request).in(call.numbering()).satisfy(wanted -> call.lookUp(key, wanted), KeyLookup::head);
         response.json(out -> out.object(() -> {
             Explanation.writeKey(lookup, out);
-            out.field("head", lookup.head());
+            out.position("head", lookup.head());
         }));
     }
 

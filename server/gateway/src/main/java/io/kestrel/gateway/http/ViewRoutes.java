@@ -23,7 +23,7 @@ final class ViewRoutes {
         out.object(() -> out.field("name", view.report().name())
                 .field("version", view.report().version())
                 .field("state", view.state())
-                .field("position", view.report().position())
+                .position("position", view.report().position())
                 .field("lagEvents", view.lagEvents())
                 .field("lagSeconds", view.lagSeconds())
                 .field("instances", view.report().instances())

@@ -8,6 +8,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,26 +94,26 @@ final class UmaAppend {
         return sorted == null ? request : sorted.build();
     }
 
-    /** The position of the last event, or 0 if there are none. */
+    /** The cursor of the last event, or 0 if there are none. */
     long commit() {
+        Cursors cursors = call.numbering().requireCursors();
         if (events.isEmpty() && tracking == null) {
-            if (condition != null) lookPastMarkers(condition);
+            if (condition != null) lookPastMarkers(call.numbering().clause(condition));
             return 0;
         }
-        UUID history = call.history();
-        var callers = new Condition(condition == null ? List.of() : List.of(condition));
+        condition = callersCondition();
         while (true) {
             Append next = attempt();
-            switch (next.condition().equals(callers) ? call.settle(next) : call.settle(next, callers, history)) {
+            switch (call.settle(next)) {
                 case AppendResult.Committed committed -> {
-                    return events.isEmpty() ? 0 : committed.last().value();
+                    return events.isEmpty() ? 0 : cursors.cursorOf(committed.last());
                 }
                 case AppendResult.Conflict conflict -> {
                     var broken = (AppendResult.BrokenClause) conflict.cause();
                     if (condition instanceof Clause clause
                             && broken.clause() == 0
                             && TracedResend.find(call, next.events(), () -> firstBreaking(clause, new UmaView(call)))
-                                    instanceof Position last) return last.value();
+                                    instanceof Position last) return cursors.cursorOf(last);
                     reconsider(broken);
                 }
                 case AppendResult.Refused refused ->
@@ -122,11 +122,23 @@ final class UmaAppend {
                     String closed = key;
                     if (TracedResend.isAbandoned(declined)) key = keyFor(request);
                     if (key.equals(closed)) throw UmaWire.declined(declined);
+                    condition = callersCondition();
                 }
                 case AppendResult.Unknown unknown -> throw UmaWire.unknown(unknown.reason(), key);
                 case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
             }
         }
+    }
+
+    /** With a position for its cursor. The positions that this class adds, and the tracking position, are no cursors. */
+    private @Nullable Clause callersCondition() {
+        if (!request.hasCondition()) return null;
+        var sent = new Append(
+                tracking == null ? events : tracking.stamp(events),
+                Condition.of(UmaWire.clause(request.getCondition())),
+                key,
+                false);
+        return call.withPositions(sent).condition().clauses().getFirst();
     }
 
     private Append attempt() {
@@ -169,7 +181,8 @@ final class UmaAppend {
         return view.first(Selection.events(clause.query()).after(clause.after()));
     }
 
-    private static RuntimeException broken(Position position) {
-        return UmaWire.integrityError("the event at position " + position + " matches the append's condition");
+    private RuntimeException broken(Position position) {
+        long cursor = call.numbering().requireCursors().cursorOf(position);
+        return UmaWire.integrityError("the event at position " + cursor + " matches the append's condition");
     }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.gateway.umadb;
 
+import io.kestrel.gateway.call.Numbering;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
@@ -7,8 +9,8 @@ import io.kestrel.protocol.FromWire;
 import java.util.List;
 
 /** One UmaDB read as a selection, and the {@code head} that its pages may claim. */
-record UmaRead(Selection selection) {
-    static UmaRead of(Uma.ReadRequest request) {
+record UmaRead(Selection selection, Cursors cursors) {
+    static UmaRead of(Uma.ReadRequest request, Numbering numbering) {
         FromWire.requireKnownFields(request);
         if (request.getSubscribe())
             throw InvalidRequestException.malformed("subscribe", "is not supported; call Subscribe");
@@ -19,7 +21,7 @@ record UmaRead(Selection selection) {
         if (request.hasStart()) selection = selection.startingAt(unsigned(request.getStart()));
         if (request.hasAfter()) selection = selection.beyond(unsigned(request.getAfter()));
         if (request.hasLimit()) selection = selection.limit(Integer.toUnsignedLong(request.getLimit()));
-        return new UmaRead(selection);
+        return new UmaRead(numbering.selection(selection), numbering.requireCursors());
     }
 
     /** @param events the latest that were found, if any */
@@ -33,7 +35,7 @@ record UmaRead(Selection selection) {
     private long safeAfter(Position logHead, List<Uma.SequencedEvent> events) {
         if (selection.after().isAfter(Position.START)) return 0;
         if (selection.limit() == Selection.NO_LIMIT)
-            return Math.min(logHead.value(), selection.before().value() - 1);
+            return cursors.cursorOf(Position.of(Math.clamp(selection.before().value() - 1, 0, logHead.value())));
         return selection.mode() == Selection.Mode.BACKWARDS || events.isEmpty()
                 ? 0
                 : events.getLast().getPosition();

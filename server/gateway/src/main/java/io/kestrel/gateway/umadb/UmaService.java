@@ -5,6 +5,7 @@ import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.grpc.PageSplitter;
 import io.kestrel.gateway.grpc.Service;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
@@ -47,7 +48,7 @@ public final class UmaService {
         FromWire.requireKnownFields(request);
         Position last = new UmaView(call).lastPosition();
         var answer = Uma.OptionalPosition.newBuilder();
-        if (last != null) answer.setPosition(last.value());
+        if (last != null) answer.setPosition(call.numbering().requireCursors().cursorOf(last));
         return answer.build();
     }
 
@@ -60,21 +61,25 @@ public final class UmaService {
     }
 
     private static void read(Uma.ReadRequest request, Call call, Consumer<Uma.ReadResponse> out) {
-        var read = UmaRead.of(request);
+        var read = UmaRead.of(request, call.numbering());
         call.validate(read.selection().query());
         call.countAsRead(List.of(read.selection()));
         var view = new UmaView(call);
         long sent = view.scan(
                 read.selection(),
-                events ->
-                        inBatches(events, request.getBatchSize(), batch -> out.accept(read.page(view.head(), batch))));
+                events -> inBatches(
+                        events,
+                        request.getBatchSize(),
+                        read.cursors(),
+                        batch -> out.accept(read.page(view.head(), batch))));
         if (sent == 0) out.accept(read.page(view.head(), List.of()));
     }
 
     private static void subscribe(Uma.SubscribeRequest request, Call call, Service.Out<Uma.SubscribeResponse> out) {
         FromWire.requireKnownFields(request);
         Query query = UmaWire.query(request.getQuery());
-        Position after = FromWire.position("after", request.getAfter());
+        Position after = call.numbering().position("after", FromWire.position("after", request.getAfter()));
+        Cursors cursors = call.numbering().requireCursors();
         // These clients may wait for a position that does not exist yet, for longer than our deadline.
         Position head = call.snapshot(Consistency.ANY).head();
         call.subscribe(
@@ -87,24 +92,27 @@ public final class UmaService {
                                 stored -> !Tracking.isMarker(stored)
                                         && stored.position().isAfter(after)),
                         request.getBatchSize(),
+                        cursors,
                         batch -> out.accept(Uma.SubscribeResponse.newBuilder()
                                 .addAllEvents(batch)
                                 .build())));
     }
 
-    private static void inBatches(List<StoredEvent> events, int batchSize, Consumer<List<Uma.SequencedEvent>> sink) {
+    private static void inBatches(
+            List<StoredEvent> events, int batchSize, Cursors cursors, Consumer<List<Uma.SequencedEvent>> sink) {
         int most = batchSize > 0 ? Math.min(batchSize, events.size()) : events.size();
         for (int from = 0; from < events.size(); from += most) {
             PageSplitter.split(
-                    events.subList(from, Math.min(events.size(), from + most)), (piece, _) -> inFewNames(piece, sink));
+                    events.subList(from, Math.min(events.size(), from + most)),
+                    (piece, _) -> inFewNames(piece, cursors, sink));
         }
     }
 
-    private static void inFewNames(List<StoredEvent> events, Consumer<List<Uma.SequencedEvent>> sink) {
+    private static void inFewNames(List<StoredEvent> events, Cursors cursors, Consumer<List<Uma.SequencedEvent>> sink) {
         List<Uma.SequencedEvent> batch = new ArrayList<>();
         int names = 0;
         for (StoredEvent stored : events) {
-            batch.add(UmaWire.sequenced(stored));
+            batch.add(UmaWire.sequenced(stored, cursors));
             names += 1
                     + stored.event().tags().size()
                     + 2 * stored.event().metadata().size();

@@ -8,6 +8,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.InvalidRequestException;
@@ -68,9 +69,9 @@ final class UmaWire {
                 metadata);
     }
 
-    static Uma.SequencedEvent sequenced(StoredEvent stored) {
+    static Uma.SequencedEvent sequenced(StoredEvent stored, Cursors cursors) {
         Event event = stored.event();
-        var wire = Uma.SequencedEvent.newBuilder().setPosition(stored.position().value());
+        var wire = Uma.SequencedEvent.newBuilder().setPosition(cursors.cursorOf(stored.position()));
         var body = wire.getEventBuilder()
                 .setEventType(event.type())
                 .setData(UnsafeByteOperations.unsafeWrap(event.data().sharedArray()))

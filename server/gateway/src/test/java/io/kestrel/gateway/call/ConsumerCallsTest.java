@@ -83,7 +83,8 @@ class ConsumerCallsTest {
 
     private CompletableFuture<Void> receive(boolean confirms) {
         var permit = new Permit(TokenState.ANYONE, Grant.APPEND, "receive", null, new AuditLog());
-        var calls = new ConsumerCalls(new ScopedStore(admission, permit, caller), () -> {});
+        var calls = new ConsumerCalls(
+                new ScopedStore(admission, permit, caller), admission.cursors().numbering(null), () -> {});
         var wanted = new ConsumerCalls.Receive(1, Duration.ofMinutes(1), confirms, "");
         return CompletableFuture.runAsync(() -> calls.receive("mail", wanted, _ -> {}), Thread::startVirtualThread);
     }
