@@ -83,7 +83,7 @@ class FollowUpsTest {
         append(Append.of(Event.of("Paid", "seat:A1")));
         append(Append.of(Event.of("Held", "fan:ada")).followedBy(FollowUp.after(AN_HOUR, Event.of("Held", "fan:ada"))));
         var change = RuleChange.set(new Rule("one-a-fan", "fan:", true, List.of("Held"), List.of(), 1));
-        await(() -> succeeds(leader().administration().changeRule(change, caller())));
+        await(() -> succeeds(leader().administration().changeRule(change.forced(), caller())));
         awaitTotals(2, 0, 0, 0);
 
         letAnHourPass();

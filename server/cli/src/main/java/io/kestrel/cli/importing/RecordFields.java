@@ -127,9 +127,9 @@ final class RecordFields {
         ControlRecord row =
                 values.has("value") ? new ControlRecord.RowSet(key, bytes("value")) : new ControlRecord.RowRemoved(key);
         if (!RecordFormat.checksumOf(row).equals(values.take("checksum", String.class))
-                || SourceRecord.portable(row) == null)
+                || !(SourceRecord.portable(row) instanceof ControlRecord portable))
             throw malformed("row", "is not as an export wrote it; export it again");
-        return row;
+        return portable;
     }
 
     private byte[] bytes(String field) {

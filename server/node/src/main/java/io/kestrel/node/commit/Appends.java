@@ -19,7 +19,10 @@ import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.confirm.CrossCheck;
 import io.kestrel.node.confirm.IndexDisputes;
 import io.kestrel.node.consumer.Dealer;
+import io.kestrel.node.declined.DeclinedWatch;
+import io.kestrel.node.declined.RuleForecasts;
 import io.kestrel.node.delay.DelayHost;
+import io.kestrel.node.followup.DeclinedStep;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.followup.FollowUpTools;
@@ -59,6 +62,9 @@ public final class Appends implements AutoCloseable {
     private final FrontChecks fronts;
     private final CrossCheck crossCheck;
     private final FollowUpTimer followUps;
+    private final RuleForecasts forecasts;
+    private final RuleGuard ruleGuard;
+    private final DeclinedWatch declinedWatch;
     private final Consumer<PendingAppend> asFront;
     private final Consumer<PendingAppend> asLeader;
     private volatile long progress;
@@ -103,6 +109,14 @@ public final class Appends implements AutoCloseable {
 
         var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         this.asLeader = largeAppends::pass;
+        this.forecasts = new RuleForecasts(state, workers.failures());
+        this.ruleGuard = new RuleGuard(
+                forecasts, commitLoop.epochs(), workers.failures(), pending -> turns.admit(pending, asLeader));
+        this.declinedWatch = new DeclinedWatch(
+                state,
+                workers,
+                () -> followUpStep() instanceof FollowUpStep step ? step.declined : null,
+                commitLoop::signal);
 
         var terms = state.applied().terms();
         this.uplink = new Uplink(
@@ -195,6 +209,10 @@ public final class Appends implements AutoCloseable {
         return details;
     }
 
+    public RuleForecasts forecasts() {
+        return forecasts;
+    }
+
     public Map<String, Object> followUpDetails() {
         return followUps.details();
     }
@@ -256,10 +274,12 @@ public final class Appends implements AutoCloseable {
             pending.giveUp(Unavailable.extrasNeedUpgrade());
         else if (pending.caller.order() != null && writableFormat.getAsInt() < EntryFormat.EXTENDED_RECORDS)
             pending.giveUp(Unavailable.notReady());
+        else if (DeclinedStep.settlesOne(pending.group) && writableFormat.getAsInt() < EntryFormat.ELAPSED_TIME)
+            pending.giveUp(Unavailable.settlingNeedsUpgrade());
         else if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
         else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
         else if (pending.group.tagCount() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());
-        else turns.admit(pending, asLeader);
+        else ruleGuard.pass(pending);
     }
 
     /** A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on either. */
@@ -293,6 +313,8 @@ public final class Appends implements AutoCloseable {
     @Override
     public void close() {
         followUps.close();
+        declinedWatch.close();
+        forecasts.close();
         withDealer(Dealer::end);
         uplink.close();
         crossCheck.close();

@@ -18,6 +18,7 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.delay.DelayHost;
+import io.kestrel.node.followup.DeclinedStep;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;
@@ -276,13 +277,17 @@ final class CommitLoop implements AutoCloseable {
         } else if (consensus.writableFormat() < EntryFormat.CONTROL_RECORDS && pending.mayCloseKey()) {
             pending.giveUp(Unavailable.notUpgraded());
 
-        } else if (pending.group.hasExtras() && !maySchedule(epoch)) {
+        } else if ((pending.group.hasExtras() || DeclinedStep.settlesOne(pending.group)) && !maySchedule(epoch)) {
             pending.giveUp(Unavailable.notReady());
+        } else if (pending.amountWatch != null && !epoch.followUps.declined.watches.isOpen(pending.amountWatch)) {
+            pending.giveUp(Unavailable.leaderChanged());
         } else if (pending.letGo()) {
             check(pending.isConfirmed, "a verdict would rest on one index");
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             if (epoch.dealer() instanceof Dealer dealer && pending.group.hasReceipts())
                 return dealer.withReceipts(receipts -> sequencer.admit(pending.findings(), receipts));
+            if (RuleGuard.lateRefusal(pending, sequencer) instanceof Invalid refusal)
+                return new Verdict(List.of(refusal), 0, false, Verdict.EVERYTHING);
             return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings());
         }
         return null;
@@ -332,6 +337,8 @@ final class CommitLoop implements AutoCloseable {
                         ((Committed) verdict.answers().get(member)).last().value(),
                         draft);
         }
+        if ((verdict.accepted() > 0 || verdict.closesKey()) && DeclinedStep.settlesOne(group))
+            epoch.followUps.declined.onSettled(group, draft);
         if (!verdict.closesKey()) return;
 
         String closed = group.text(group.key(verdict.accepted()));

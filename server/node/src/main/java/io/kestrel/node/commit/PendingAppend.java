@@ -10,6 +10,7 @@ import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.followup.AmountWatches;
 import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.FairPool;
@@ -70,6 +71,9 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** The last one that another voter was asked for. */
     volatile CompletableFuture<Boolean> confirmation = NONE_ASKED;
+
+    /** On the leader, for a rule that is set without force: it has been open since before the pending follow-ups were checked. */
+    AmountWatches.@Nullable Watch amountWatch;
 
     /** While it is in the {@link Inbox}. */
     boolean countsTowardsShare;

@@ -17,18 +17,22 @@ import org.jspecify.annotations.Nullable;
  */
 record FollowUpReport(
         FollowUpTotals totals,
+        long settled,
         List<DueRange> next,
         Optional<String> lastDecline,
         @Nullable ElapsedTime reading) {
-    static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, List.of(), Optional.empty(), null);
+    static final FollowUpReport NONE = new FollowUpReport(FollowUpTotals.NONE, 0, List.of(), Optional.empty(), null);
 
     private static final int RANGES_SHOWN = 10;
 
     static FollowUpReport of(IndexView view) {
+        // First, since a row may be newer than the view, and no more may be settled than were declined.
+        long settled = DeclinedRows.Counts.in(view).settled();
         FollowUpTotals totals = FollowUpTotals.in(view);
         if (totals.scheduled() == 0) return NONE;
         return new FollowUpReport(
                 totals,
+                settled,
                 totals.pending() > 0
                         ? DueRange.between(totals.cursor(), Long.MAX_VALUE, view, RANGES_SHOWN)
                         : List.of(),
@@ -45,6 +49,7 @@ record FollowUpReport(
         details.put("committed", totals.committed());
         details.put("dropped", totals.dropped());
         details.put("declined", totals.declined());
+        details.put("unsettled", totals.declined() - settled);
         details.put(
                 "overdueMs",
                 next.stream()

@@ -44,6 +44,7 @@ public final class FollowUpStep {
 
     private record Offer(DueRange range, List<FollowUpMove> moves) {}
 
+    public final DeclinedStep declined = new DeclinedStep();
     final Waitlist waitlist;
     final DelayClock clock;
 
@@ -78,8 +79,10 @@ public final class FollowUpStep {
      * first call reads the index. For any thread.
      */
     public boolean load(IndexView view) {
-        if (totals.get() == null && !view.end().chain().isBefore(start) && clock.load(view))
+        if (totals.get() == null && !view.end().chain().isBefore(start) && clock.load(view)) {
+            declined.load(view);
             totals.compareAndSet(null, FollowUpTotals.in(view));
+        }
         return isLoaded();
     }
 
@@ -118,7 +121,7 @@ public final class FollowUpStep {
 
     /** Whether a round is needed although no append waits. */
     public boolean hasWork(ChainHead tip) {
-        return !offers.isEmpty() || (wantedMillis > 0 && wantedMillis > clock.reachedAt(tip));
+        return !offers.isEmpty() || declined.hasWork() || (wantedMillis > 0 && wantedMillis > clock.reachedAt(tip));
     }
 
     /** For the append that was last added to the draft, and ends at this position. */
@@ -126,6 +129,7 @@ public final class FollowUpStep {
         int at = group.followUpAt(member);
         int length = group.followUpLength(member);
         draft.addPart(AppendPart.FOLLOW_UP, group.bytes(), at, length);
+        declined.watches.onScheduled(position, group.bytes(), at, length);
 
         long afterMillis = FollowUpMessage.afterMillis(group.bytes(), at, length);
         if (afterMillis != openAfterMillis || !DueRange.mayHold(openCount + 1, openBytes + length)) closeRange();
@@ -183,6 +187,7 @@ public final class FollowUpStep {
             if (sum.committed() >= mostCommitted || draft.sizeBytes() >= mostBytes || !sequencer.hasRoom()) break;
         }
 
+        declined.endRound(draft);
         // It also fills a batch that is wanted only for its time.
         draft.add(sum.setting());
         totals.set(sum);
@@ -205,7 +210,7 @@ public final class FollowUpStep {
         return judge.followUp().postponedBy(1);
     }
 
-    private static Outcome end(DueFollowUp followUp, Findings findings, Sequencer sequencer, BatchWriter draft) {
+    private Outcome end(DueFollowUp followUp, Findings findings, Sequencer sequencer, BatchWriter draft) {
         AppendResult answer =
                 findings.isDoomed() ? null : sequencer.admit(findings).answers().getFirst();
         Outcome outcome = Outcome.DROPPED;
@@ -222,21 +227,14 @@ public final class FollowUpStep {
                     append.eventsLength(0),
                     append.eventCount(0));
             outcome = Outcome.COMMITTED;
-        } else if (answer instanceof AppendResult.Declined declined) {
+        } else if (answer instanceof AppendResult.Declined refusal) {
             outcome = Outcome.DECLINED;
-            reason = describe(declined.reason());
+            reason = DeclinedStep.describe(refusal.reason());
             draft.add(FollowUpTotals.lastDecline(followUp.turn.position(), reason));
         }
-        draft.add(new FollowUpEnded(followUp.turn, outcome, reason));
+        var ended = new FollowUpEnded(followUp.turn, outcome, reason);
+        draft.add(ended);
+        if (outcome == Outcome.DECLINED) declined.onDeclined(ended, draft);
         return outcome;
-    }
-
-    private static String describe(AppendResult.Reason reason) {
-        if (reason instanceof AppendResult.BrokenRule broken)
-            return "the rule %s declined it, since %s has a balance of %d"
-                    .formatted(broken.rule(), broken.tag(), broken.balance());
-        if (reason instanceof AppendResult.MissingAmount missing)
-            return "the rule %s declined it, since it has no amount for %s".formatted(missing.rule(), missing.tag());
-        return reason.toString();
     }
 }

@@ -44,6 +44,11 @@ public final class Unavailable {
                 Duration.ofSeconds(1));
     }
 
+    public static UnavailableException settlingNeedsUpgrade() {
+        return new UnavailableException(
+                "retrying or dismissing a follow-up needs every voter to be upgraded first", Duration.ofSeconds(1));
+    }
+
     public static UnavailableException timedOut() {
         return new UnavailableException("the deadline passed", SOON);
     }
