@@ -368,7 +368,7 @@ class UmaDbTest extends GatewayTest {
                 .isFalse();
         assertThat(uma.head(Uma.HeadRequest.getDefaultInstance()).hasPosition()).isFalse();
         store.add(8, Event.of("A"));
-        assertRead(read().setStart(5).setBatchSize(2), NO_HEAD, 5, 6, 7, 8);
+        assertRead(read().setStart(5).setBatchSize(2), 8, 5, 6, 7, 8);
         assertRead(read().setAfter(5), NO_HEAD, 6, 7, 8);
         assertRead(read().setAfter(-1), NO_HEAD);
         assertRead(read().setStart(6).setBackwards(true).setLimit(4), NO_HEAD, 6, 5, 4, 3);
@@ -385,7 +385,10 @@ class UmaDbTest extends GatewayTest {
         assertRead(read().setAfter(0), 3, 1, 2, 3);
         assertRead(read().setLimit(2), 2, 1, 2);
         assertRead(read().setQuery(SEAT).setLimit(2), NO_HEAD);
-        assertRead(read().setStart(2).setLimit(1), NO_HEAD, 2);
+        assertRead(read().setStart(2).setLimit(1), 2, 2);
+        assertRead(read().setStart(4), 3);
+        assertRead(read().setStart(2).setQuery(SEAT), 3);
+        assertRead(read().setAfter(1), NO_HEAD, 2, 3);
         assertRead(read().setBackwards(true), 3, 3, 2, 1);
         assertRead(read().setBackwards(true).setStart(1), 1, 1);
         assertRead(read().setBackwards(true).setStart(-1), 3, 3, 2, 1);
@@ -398,10 +401,7 @@ class UmaDbTest extends GatewayTest {
         append(Uma.AppendRequest.newBuilder().addEvents(sold()));
         store.add(1, Event.of("A"));
 
-        for (var partial : List.of(
-                read().setStart(3),
-                read().setAfter(2),
-                read().setBackwards(true).setStart(1))) {
+        for (var partial : List.of(read().setAfter(2), read().setBackwards(true).setStart(1))) {
             Uma.ReadResponse page = uma.read(partial.setQuery(SEAT).build()).next();
             assertThat(page.getEventsList()).isEmpty();
             assertThat(failure(unless(SEAT, page.getHead()).addEvents(sold())))
@@ -490,8 +490,8 @@ class UmaDbTest extends GatewayTest {
 
         assertThat(uma.head(Uma.HeadRequest.getDefaultInstance()).getPosition()).isEqualTo(base + 2);
         assertRead(read(), base + 2, 1, 2, base + 1, base + 2);
-        assertRead(read().setStart(3), NO_HEAD, base + 1, base + 2);
-        assertRead(read().setStart(base + 1), NO_HEAD, base + 1, base + 2);
+        assertRead(read().setStart(3), base + 2, base + 1, base + 2);
+        assertRead(read().setStart(base + 1), base + 2, base + 1, base + 2);
         assertRead(read().setStart(base).setBackwards(true), 2, 2, 1);
         assertThat(uma.subscribe(Uma.SubscribeRequest.newBuilder()
                                 .setAfter(base + 1)

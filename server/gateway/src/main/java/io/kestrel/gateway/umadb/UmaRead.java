@@ -8,8 +8,12 @@ import io.kestrel.model.Selection;
 import io.kestrel.protocol.FromWire;
 import java.util.List;
 
-/** One UmaDB read as a selection, and the {@code head} that its pages may claim. */
-record UmaRead(Selection selection, Cursors cursors) {
+/**
+ * One UmaDB read as a selection, and the {@code head} that its pages may claim.
+ *
+ * @param readsOn whether it goes forwards from a {@code start}. Its caller has then taken on what came before.
+ */
+record UmaRead(Selection selection, boolean readsOn, Cursors cursors) {
     static UmaRead of(Uma.ReadRequest request, Numbering numbering) {
         FromWire.requireKnownFields(request);
         if (request.getSubscribe())
@@ -21,7 +25,10 @@ record UmaRead(Selection selection, Cursors cursors) {
         if (request.hasStart()) selection = selection.startingAt(unsigned(request.getStart()));
         if (request.hasAfter()) selection = selection.beyond(unsigned(request.getAfter()));
         if (request.hasLimit()) selection = selection.limit(Integer.toUnsignedLong(request.getLimit()));
-        return new UmaRead(numbering.selection(selection), numbering.requireCursors());
+        return new UmaRead(
+                numbering.selection(selection),
+                request.hasStart() && !request.getBackwards(),
+                numbering.requireCursors());
     }
 
     /** @param events the latest that were found, if any */
@@ -31,9 +38,9 @@ record UmaRead(Selection selection, Cursors cursors) {
         return (head > 0 ? page.setHead(head) : page).build();
     }
 
-    /** Clients guard their appends with it, so the finished read must have returned every match up to there. */
+    /** Clients guard their appends with it and read on from it, so by the end they must have had every match up to there. */
     private long safeAfter(Position logHead, List<Uma.SequencedEvent> events) {
-        if (selection.after().isAfter(Position.START)) return 0;
+        if (!readsOn && selection.after().isAfter(Position.START)) return 0;
         if (selection.limit() == Selection.NO_LIMIT)
             return cursors.cursorOf(Position.of(Math.clamp(selection.before().value() - 1, 0, logHead.value())));
         return selection.mode() == Selection.Mode.BACKWARDS || events.isEmpty()
