@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class LineParser {
     private static final List<String> EVENT_FIELDS = List.of(
             "position",
+            "cursor",
             "timestamp",
             "type",
             "tags",
@@ -67,7 +68,7 @@ final class LineParser {
     private static final String JOINED = "joined";
     private static final List<String> FIELDS = withThoseOfRecords(EVENT_FIELDS);
     private static final List<String> NOT_IN_A_FOLLOW_UP =
-            withThoseOfRecords(List.of("position", "timestamp", "key", "appendSize", "followUp", "writer"));
+            withThoseOfRecords(List.of("position", "cursor", "timestamp", "key", "appendSize", "followUp", "writer"));
     private static final int LONGEST_ECHO = 200;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
@@ -189,6 +190,8 @@ final class LineParser {
                 case MORE_EVENTS -> envelope.announce(flag(json, field) ? Next.EVENT : Next.NOTHING);
                 case JOINED -> envelope.joined = flag(json, field);
                 case "position" -> envelope.position = positive(json, field);
+                // Reads give it. An import begins a history of its own, in which cursors are positions.
+                case "cursor" -> positive(json, field);
                 case "appendSize" -> envelope.appendSize = positive(json, field);
                 case "timestamp" -> envelope.timestamp = string(json, field);
                 case "writer" -> envelope.writer = string(json, field);
