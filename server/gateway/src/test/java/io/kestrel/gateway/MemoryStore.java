@@ -77,6 +77,8 @@ public final class MemoryStore implements EventStore, Administration {
     /** Null unless a test gives it one. */
     volatile @Nullable IndexAccess index;
 
+    volatile @Nullable Consumers consumers;
+
     static final int PAGE_EVENTS = 3;
     static final Member SELF = new Member("n1", "peer:1", "grpc:1", "http:1", true);
 
@@ -285,9 +287,10 @@ public final class MemoryStore implements EventStore, Administration {
 
     @Override
     public Consumers consumers() {
+        if (consumers instanceof Consumers given) return given;
         return (Consumers) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Consumers.class}, (_, method, _) -> {
-                    if (method.getName().equals("requireAvailable")) return null;
+                    if (method.getReturnType() == void.class) return null;
                     throw new UnavailableException("this store has no consumers", Duration.ofSeconds(1));
                 });
     }

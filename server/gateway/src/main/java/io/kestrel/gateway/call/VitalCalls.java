@@ -1,5 +1,7 @@
 package io.kestrel.gateway.call;
 
+import io.kestrel.gateway.access.Grant;
+import io.kestrel.gateway.access.TokenState;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -22,5 +24,10 @@ public final class VitalCalls {
     public static boolean isConfirmation(String call) {
         return call.equals(GRPC_CONFIRMATION)
                 || (call.endsWith("/confirm") && HTTP_CONFIRMATION.matcher(call).matches());
+    }
+
+    /** A worker with this token may have tried to confirm, in vain. The leader would take that for silence. It does not block. */
+    public static void reportUnheardWorker(AdmissionControl admission, TokenState token) {
+        if (token.grants(Grant.APPEND)) admission.store().consumers().reportUnheardWorker();
     }
 }

@@ -9,10 +9,12 @@ import io.kestrel.gateway.call.AdminRejectedException;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.Transport;
+import io.kestrel.gateway.call.VitalCalls;
 import io.kestrel.gateway.views.ViewReports;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.protocol.CallErrors;
@@ -74,7 +76,7 @@ public final class GrpcServer implements AutoCloseable {
             AdmissionControl admission,
             List<Service> services) {
         this.admission = admission;
-        this.tokens = new TokenCheck(accessControl);
+        this.tokens = new TokenCheck(accessControl, admission);
         services.forEach(service -> methods.putAll(service.methods()));
         this.listener = transport.listen(
                 "gRPC", address, accessControl.preAuthLimiter(), channel -> initChannel(channel, accessControl.tls()));
@@ -123,9 +125,14 @@ public final class GrpcServer implements AutoCloseable {
             permit.require();
             if (!encoding.equals("identity") && !encoding.equals("gzip"))
                 throw unimplemented("compress with gzip, or not at all");
-            charge = stream.client().requests().tryCharge(CALL_BYTES);
-            if (charge == null) throw AdmissionControl.overloaded();
-            stream.start(method.start(stream, headers, permit), charge, encoding.equals("gzip"));
+            MemoryAccount.Share share = stream.client().requests(VitalCalls.include(name));
+            charge = share.tryCharge(CALL_BYTES);
+            if (charge == null) {
+                // A client that gets no status sends no confirmation either.
+                if (VitalCalls.include(name)) VitalCalls.reportUnheardWorker(admission, permit.token());
+                throw AdmissionControl.overloaded();
+            }
+            stream.start(method.start(stream, headers, permit), charge, share, encoding.equals("gzip"));
         } catch (StatusRuntimeException e) {
             stream.abort(e);
         } catch (InvalidRequestException | UnavailableException e) {

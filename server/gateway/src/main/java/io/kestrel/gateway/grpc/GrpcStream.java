@@ -4,6 +4,7 @@ import io.grpc.StatusRuntimeException;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.FairScheduler;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.protocol.direct.Encoded;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Error;
@@ -80,11 +81,14 @@ final class GrpcStream {
         this.sendWindow = sendWindow;
     }
 
-    /** @param charge for the stream itself, until it ends */
-    void start(Listener newListener, Charge charge, boolean gzip) {
+    /**
+     * @param charge for the stream itself, until it ends
+     * @param share for its messages
+     */
+    void start(Listener newListener, Charge charge, MemoryAccount.Share share, boolean gzip) {
         listener = newListener;
         ownCharge = charge;
-        reader = new MessageReader(this, newListener, client().requests(), gzip);
+        reader = new MessageReader(this, newListener, share, gzip);
     }
 
     Http2Connection connection() {

@@ -8,6 +8,8 @@ import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.FairScheduler;
+import io.kestrel.gateway.call.VitalCalls;
+import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
@@ -77,6 +79,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     private volatile Charge charge = Charge.NONE;
     private boolean received;
     private boolean opened;
+    /** Whether it has been answered, or found invalid. */
+    private volatile boolean isSettled;
 
     OneRequest(
             Handler<Q, A> handler, GrpcStream stream, Http2Headers headers, Permit permit, AdmissionControl admission) {
@@ -110,7 +114,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
                 begin(
                         started,
                         bytes,
-                        shedder.shedsCall(stamp, lane.tasksWaiting(), lane.othersWaiting(), handler.writes()));
+                        shedder.shedsCall(stamp, lane.tasksWaiting(), lane.othersWaiting(), handler.writes())
+                                && !VitalCalls.include(permit.call()));
             arrived.release();
             return false;
         });
@@ -144,6 +149,8 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
     @Override
     public void onEnd() {
         if (call != null) call.end();
+        if (!isSettled && VitalCalls.isConfirmation(permit.call()))
+            VitalCalls.reportUnheardWorker(admission, permit.token());
     }
 
     @Override
@@ -156,6 +163,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
 
     @Override
     public void accept(A answer) {
+        isSettled = true;
         open();
         Encoded message = Encoded.from(handler.method().streamResponse(answer));
         if (AppliedTerm.isInAnswersOf(handler.method()))
@@ -238,6 +246,7 @@ final class OneRequest<Q extends Message, A> implements GrpcStream.Listener, Ser
 
     /** What the client has not taken is dropped, since a page that has been given up is no longer charged. */
     private void end(RuntimeException failure) {
+        if (Causes.unwrap(failure) instanceof InvalidRequestException) isSettled = true;
         admission.countIfShed(failure);
         StatusRuntimeException status = handler.toStatus().apply(failure);
         stream.onLoop(() -> stream.abort(status));

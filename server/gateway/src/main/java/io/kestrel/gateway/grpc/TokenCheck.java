@@ -5,6 +5,7 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.TokenState;
 import io.kestrel.gateway.call.AdmissionControl;
+import io.kestrel.gateway.call.VitalCalls;
 import io.kestrel.model.InvalidRequestException;
 import java.net.SocketAddress;
 import java.util.Map;
@@ -50,9 +51,11 @@ final class TokenCheck {
             Map.entry("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Grant.READ));
 
     private final AccessControl accessControl;
+    private final AdmissionControl admission;
 
-    TokenCheck(AccessControl accessControl) {
+    TokenCheck(AccessControl accessControl, AdmissionControl admission) {
         this.accessControl = accessControl;
+        this.admission = admission;
     }
 
     Permit check(String method, @Nullable String authorization, Http2Connection connection) {
@@ -61,6 +64,7 @@ final class TokenCheck {
         if (!connection.client.identify(token)) {
             // It stays a stranger, since it may never read this.
             connection.goAway();
+            if (VitalCalls.include(method)) VitalCalls.reportUnheardWorker(admission, token);
             throw AdmissionControl.overloaded();
         }
         accessControl.preAuthLimiter().admit(connection.channel);

@@ -8,6 +8,7 @@ import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.Client;
 import io.kestrel.gateway.call.FairScheduler;
 import io.kestrel.gateway.call.Transport;
+import io.kestrel.gateway.call.VitalCalls;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.LoadShedder;
@@ -55,6 +56,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Upload last;
 
     private @Nullable Call call;
+    /** The token of the confirmation that has its turn. */
+    private @Nullable TokenState confirming;
+
+    private @Nullable Response latest;
     private boolean answering;
     private boolean answersHead;
     /** Whether the end of the answer waits only for the client to read it. */
@@ -119,6 +124,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (call != null) call.end();
+        endConfirmation(false);
         if (arriving != null) arriving.release();
         waiting.forEach(Upload::release);
         waiting.clear();
@@ -155,7 +161,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 upload.reject(denial);
             }
         }
-        boolean charged = upload.chargeTo(client.requests().open());
+        boolean charged = upload.chargeTo(client.requests(isConfirmation(head)).open());
         if (charged && hasRoom) return upload;
         if (!upload.isRejected() && !isSpared(head)) upload.reject(AdmissionControl.overloaded());
         // The charge for a connection covers one short head. With more than that, it cannot stay.
@@ -166,6 +172,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** An operator needs the status most when the node is overloaded, and a supervisor would restart it for a failed probe. */
     private static boolean isSpared(HttpRequest head) {
         return head.uri().startsWith(AdminRoutes.STATUS) || ProbeRoutes.isProbe(head.uri());
+    }
+
+    private static boolean isConfirmation(HttpRequest head) {
+        return head.uri().contains("/confirm") && VitalCalls.isConfirmation(nameOf(head));
     }
 
     /** Without the parameters, among which a careless client may have put its secret. */
@@ -180,6 +190,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAutoRead(waiting.isEmpty());
         if (next == null) return;
         answering = true;
+        confirming = isConfirmation(next.head()) ? next.tokenIfKnown() : null;
         answersHead = next.head().method().equals(HttpMethod.HEAD);
         written = false;
 
@@ -187,7 +198,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         long nowNanos = System.nanoTime();
         long unreadNanos = Transport.sinceArrival(channel).toNanos();
         long stamp = lane.shedder().onArrival(nowNanos) - (pipelined ? 0 : unreadNanos);
-        boolean spared = isSpared(next.head());
+        boolean spared = isSpared(next.head()) || isConfirmation(next.head());
         boolean favoured = lane.shedder().favoursNext();
         if (!spared && !pipelined && lane.shedder().sheds(stamp, lane.othersWaiting(), favoured)) {
             // Now, since on starved cores the rest of this pass over the sockets may take seconds.
@@ -213,6 +224,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             written = true;
             lastWrite.addListener(_ -> onAnswered(staysOpen));
         });
+        latest = response;
         if (eventSource) response.goesToEventSource();
         if (client.areConnectionsScarce()) response.closeIfRefused();
         if (!keepOpen) response.header("Connection", "close");
@@ -252,9 +264,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         throw new UnavailableException("the deadline passed before this node could read the request", RETRY_AFTER);
     }
 
+    private void endConfirmation(boolean isSettled) {
+        if (confirming != null && !isSettled) VitalCalls.reportUnheardWorker(admission, confirming);
+        confirming = null;
+    }
+
     private void onAnswered(boolean keepOpen) {
         if (call != null) call.end();
         call = null;
+        endConfirmation(latest != null && !latest.isAFailure());
+        latest = null;
         if (!keepOpen) {
             channel.close();
             return;

@@ -76,6 +76,11 @@ final class Upload {
         return Objects.requireNonNull(token);
     }
 
+    @Nullable
+    TokenState tokenIfKnown() {
+        return token;
+    }
+
     long receivedBytes() {
         return receivedBytes;
     }

@@ -34,6 +34,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
@@ -79,6 +80,7 @@ public final class Dealer {
     private boolean maySweep = true;
     private volatile boolean hasChanges;
     private volatile boolean ended;
+    private final AtomicBoolean isSilenceExcused = new AtomicBoolean();
     /** Whether the batch that is being gathered has an append with a receipt. For the commit loop's thread. */
     private boolean owesChanges;
 
@@ -181,6 +183,11 @@ public final class Dealer {
         return change(() -> activate(name).dispatcher() instanceof Dispatcher dispatcher
                 ? dispatcher.confirm(worker, echo, leases, System.nanoTime())
                 : new Confirmation(use(name, leases, (_, _) -> false), Confirmation.NO_SERIAL));
+    }
+
+    /** See {@link RunningHandlers#excuseSilence}. It takes no lock, since an event loop may call it. */
+    void excuseSilence() {
+        isSilenceExcused.set(true);
     }
 
     private BitSet use(String name, List<Lease> leases, BiPredicate<Dispatcher, Lease> use) {
@@ -311,13 +318,16 @@ public final class Dealer {
                 host.state().log().hasRoom() && host.state().readiness().isReady();
         long restNanos = changing(() -> {
             long soonest = LONGEST_REST_NANOS;
-            for (ActiveConsumer consumer : active.values())
+            boolean excuses = isSilenceExcused.getAndSet(false);
+            for (ActiveConsumer consumer : active.values()) {
+                if (excuses && consumer.dispatcher() instanceof Dispatcher dispatcher) dispatcher.excuseSilence();
                 soonest = Math.min(
                         soonest,
                         consumer.onTime(
                                 System.nanoTime(),
                                 isReachable && !isBacklogged(),
                                 isAtTheEnd ? beganNanos : beganNanos - LONGEST_SEARCH_NANOS));
+            }
             return soonest;
         });
         return more ? Loop.AGAIN : Math.max(SHORTEST_REST_NANOS, restNanos);

@@ -14,6 +14,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a node makes to the leader's {@link Dealer}, as bytes. Each pair of methods here is the two ends of one. */
@@ -26,13 +28,17 @@ final class DealerCalls {
         SETTLE,
         UNPARK,
         RENEW,
-        HOLDS
+        HOLDS,
+        // From protocol 6.
+        UNHEARD
     }
 
     private static final int ERROR_CHARACTERS_A_CALL = 250_000;
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(5);
+    private static final long BETWEEN_REPORTS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final DealerLink link;
+    private final AtomicLong reportedNanos = new AtomicLong(System.nanoTime() - BETWEEN_REPORTS_NANOS);
 
     DealerCalls(DealerLink link) {
         this.link = link;
@@ -48,6 +54,10 @@ final class DealerCalls {
             case SETTLE -> answerSettle(dealer, in).thenApply(DealerCalls::encodeStale);
             case RENEW -> answerRenew(dealer, in).thenApply(DealerCalls::encodeStale);
             case HOLDS -> dealer.holds(new Receipt(in.text(), in.text())).thenApply(holds -> new Encoder().flag(holds));
+            case UNHEARD -> {
+                dealer.excuseSilence();
+                yield CompletableFuture.completedFuture(new Encoder());
+            }
             case UNPARK ->
                 dealer.unpark(in.text(), in.number(), in.flag(), origin(in, deadlineNanos))
                         .thenApply(count -> new Encoder().number(count));
@@ -126,6 +136,16 @@ final class DealerCalls {
         Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, echo, 0, true, worker), 0)), caller);
         long serial = in.number();
         return new Confirmation(BitSet.valueOf(in.bytes()), serial);
+    }
+
+    /** It does not wait. A worker that has only a node which is not ready is cut off, so that one reports nothing. */
+    void reportUnheardWorker() {
+        long lastNanos = reportedNanos.get();
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastNanos >= BETWEEN_REPORTS_NANOS
+                && link.isReadyWithAnUpgradedLeader()
+                && reportedNanos.compareAndSet(lastNanos, nowNanos))
+            link.send(new Encoder().choice(Kind.UNHEARD), NOTICE_TIMEOUT);
     }
 
     Offer receive(String consumer, Demand demand, long waitNanos, Caller caller) {

@@ -5,6 +5,7 @@ import io.kestrel.consensus.peer.PeerCallException;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.InvalidRequestException;
@@ -52,6 +53,10 @@ final class DealerLink {
 
     void requireAvailable() {
         if (!readiness.isReady()) throw readiness.refusal();
+    }
+
+    boolean isReadyWithAnUpgradedLeader() {
+        return readiness.isReady() && consensus.writableFormat() >= EntryFormat.ELAPSED_TIME;
     }
 
     /** For a call that may get lost. It does not wait for the answer. */

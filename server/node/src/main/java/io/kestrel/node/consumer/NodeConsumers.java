@@ -119,6 +119,11 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
+    public void reportUnheardWorker() {
+        leader.reportUnheardWorker();
+    }
+
+    @Override
     public void confirmHandOver(String consumer, List<ConsumerMessage> messages) {
         leader.confirmHandOver(consumer, leases(messages));
     }

@@ -187,6 +187,22 @@ class RunningHandlersTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void noWorkerIsSilentWhileANodeRefusesConfirmations(boolean changesLeader) {
+        var world = withTwoMessagesOfAKey(BY_FAN);
+        new Worker(world, 1).receive(1, 0);
+        if (changesLeader) world.changeLeader();
+
+        for (int second = 0; second <= 64; second++) {
+            if (second % 10 == 0 && second <= 50) world.dispatcher.excuseSilence();
+            assertThat(dealsTheLast(world)).as("after %d s", second).isFalse();
+            world.pass(1);
+        }
+
+        assertThat(dealsTheLast(world)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void aHandlerKeepsItsKeyOnceItsMessageIsParkedOrDiscarded(boolean isStrict) {
         var world = withTwoMessagesOfAKey(BY_FAN.maxAttempts(1).strict(isStrict));
         var worker = new Worker(world, 1);
