@@ -43,6 +43,8 @@ export interface ConsumerStatus {
   lagEvents: number;
   lagMillis: number;
   parked: number;
+  /** The node is still counting a costly query's events, so the two lags are only upper bounds. */
+  counting: boolean;
 }
 
 /** A message that has used up its attempts, with the positions of its first and last events. */
@@ -96,6 +98,7 @@ export class Consumers {
       lagEvents: Number(status.lagEvents),
       lagMillis: Number(status.lagMillis),
       parked: Number(status.parked),
+      counting: status.counting,
     }));
   }
 

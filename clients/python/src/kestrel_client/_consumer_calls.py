@@ -48,13 +48,17 @@ class Received:
 
 @dataclass(frozen=True)
 class ConsumerStatus:
-    """Every message through `position` is settled. `lag_events` are left, and the oldest is `lag_seconds` old."""
+    """Every message through `position` is settled. `lag_events` are left, and the oldest is `lag_seconds` old.
+
+    While the node is still `counting` a costly query's events, those two are only upper bounds.
+    """
 
     name: str
     position: int
     lag_events: int
     lag_seconds: float
     parked: int
+    counting: bool = False
 
     @property
     def cursor(self) -> int:
@@ -110,7 +114,9 @@ class ConsumerCalls:
     def statuses(self) -> Steps[list[ConsumerStatus]]:
         found, cursors = yield from self._ask_at("List", pb.ListConsumersRequest(), pb.ConsumerList)
         return [
-            ConsumerStatus(s.consumer.name, cursors.hand_out(s.position), s.lag_events, s.lag_millis / 1000, s.parked)
+            ConsumerStatus(
+                s.consumer.name, cursors.hand_out(s.position), s.lag_events, s.lag_millis / 1000, s.parked, s.counting
+            )
             for s in found.consumers
         ]
 

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from . import store_pb2 as kestrel_dot_v1_dot_store__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1akestrel/v1/consumers.proto\x12\nkestrel.v1\x1a\x16kestrel/v1/store.proto\"\xda\x01\n\x08\x43onsumer\x12\x0c\n\x04name\x18\x01 \x01(\t\x12 \n\x05query\x18\x02 \x01(\x0b\x32\x11.kestrel.v1.Query\x12\r\n\x05\x61\x66ter\x18\x03 \x01(\x04\x12\x10\n\x08order_by\x18\x04 \x01(\t\x12\x19\n\x0cmax_attempts\x18\x05 \x01(\rH\x00\x88\x01\x01\x12\x1e\n\x11\x61\x63k_within_millis\x18\x06 \x01(\rH\x01\x88\x01\x01\x12\x0e\n\x06strict\x18\x07 \x01(\x08\x12\x0b\n\x03key\x18\x08 \x01(\tB\x0f\n\r_max_attemptsB\x14\n\x12_ack_within_millis\"6\n\x15\x44\x65leteConsumerRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x0b\n\x03key\x18\x02 \x01(\t\"\"\n\x0f\x43onsumerChanged\x12\x0f\n\x07\x63hanged\x18\x01 \x01(\x08\"\x16\n\x14ListConsumersRequest\"=\n\x0c\x43onsumerList\x12-\n\tconsumers\x18\x01 \x03(\x0b\x32\x1a.kestrel.v1.ConsumerStatus\"\x82\x01\n\x0e\x43onsumerStatus\x12&\n\x08\x63onsumer\x18\x01 \x01(\x0b\x32\x14.kestrel.v1.Consumer\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x12\n\nlag_events\x18\x03 \x01(\x04\x12\x12\n\nlag_millis\x18\x04 \x01(\x04\x12\x0e\n\x06parked\x18\x05 \x01(\x04\"s\n\x0eReceiveRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x03max\x18\x02 \x01(\rH\x00\x88\x01\x01\x12\x13\n\x0bwait_millis\x18\x03 \x01(\r\x12\x10\n\x08\x63onfirms\x18\x04 \x01(\x08\x12\x0e\n\x06worker\x18\x05 \x01(\tB\x06\n\x04_max\"R\n\x0e\x43onfirmRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x08receipts\x18\x02 \x03(\t\x12\x0e\n\x06worker\x18\x03 \x01(\t\x12\x0c\n\x04\x65\x63ho\x18\x04 \x01(\t\"\x8a\x01\n\x08Messages\x12%\n\x08messages\x18\x01 \x03(\x0b\x32\x13.kestrel.v1.Message\x12\x10\n\x08order_by\x18\x02 \x01(\t\x12\x14\n\x0cmax_attempts\x18\x03 \x01(\r\x12\x19\n\x11\x61\x63k_within_millis\x18\x04 \x01(\r\x12\x14\n\x0c\x61pplied_term\x18\x0f \x01(\x04\"T\n\x07Message\x12\x0f\n\x07receipt\x18\x01 \x01(\t\x12\x0f\n\x07\x61ttempt\x18\x02 \x01(\r\x12\'\n\x06\x65vents\x18\x03 \x03(\x0b\x32\x17.kestrel.v1.StoredEvent\"0\n\nAckRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x08receipts\x18\x02 \x03(\t\"i\n\x0bNackRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x08receipts\x18\x02 \x03(\t\x12\r\n\x05\x65rror\x18\x03 \x01(\t\x12\x14\n\x0c\x64\x65lay_millis\x18\x04 \x01(\r\x12\x11\n\tunhandled\x18\x05 \x01(\x08\"&\n\x07Settled\x12\r\n\x05stale\x18\x01 \x03(\t\x12\x0c\n\x04\x65\x63ho\x18\x02 \x01(\t\"4\n\x11ListParkedRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x04\"7\n\nParkedList\x12)\n\x06parked\x18\x01 \x03(\x0b\x32\x19.kestrel.v1.ParkedMessage\"P\n\rParkedMessage\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0c\n\x04last\x18\x02 \x01(\x04\x12\x10\n\x08\x61ttempts\x18\x03 \x01(\r\x12\r\n\x05\x65rror\x18\x04 \x01(\t\"R\n\rUnparkRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x15\n\x08position\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0b\n\x03key\x18\x03 \x01(\tB\x0b\n\t_position\"\x1c\n\x08Unparked\x12\x10\n\x08messages\x18\x01 \x01(\x04\x32\xf2\x04\n\tConsumers\x12\x38\n\x03Put\x12\x14.kestrel.v1.Consumer\x1a\x1b.kestrel.v1.ConsumerChanged\x12H\n\x06\x44\x65lete\x12!.kestrel.v1.DeleteConsumerRequest\x1a\x1b.kestrel.v1.ConsumerChanged\x12\x42\n\x04List\x12 .kestrel.v1.ListConsumersRequest\x1a\x18.kestrel.v1.ConsumerList\x12;\n\x07Receive\x12\x1a.kestrel.v1.ReceiveRequest\x1a\x14.kestrel.v1.Messages\x12:\n\x07\x43onfirm\x12\x1a.kestrel.v1.ConfirmRequest\x1a\x13.kestrel.v1.Settled\x12\x32\n\x03\x41\x63k\x12\x16.kestrel.v1.AckRequest\x1a\x13.kestrel.v1.Settled\x12\x34\n\x04Nack\x12\x17.kestrel.v1.NackRequest\x1a\x13.kestrel.v1.Settled\x12\x43\n\nListParked\x12\x1d.kestrel.v1.ListParkedRequest\x1a\x16.kestrel.v1.ParkedList\x12\x39\n\x06Replay\x12\x19.kestrel.v1.UnparkRequest\x1a\x14.kestrel.v1.Unparked\x12:\n\x07\x44iscard\x12\x19.kestrel.v1.UnparkRequest\x1a\x14.kestrel.v1.UnparkedB$\n\x13io.kestrel.protocolB\rConsumersWireb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1akestrel/v1/consumers.proto\x12\nkestrel.v1\x1a\x16kestrel/v1/store.proto\"\xda\x01\n\x08\x43onsumer\x12\x0c\n\x04name\x18\x01 \x01(\t\x12 \n\x05query\x18\x02 \x01(\x0b\x32\x11.kestrel.v1.Query\x12\r\n\x05\x61\x66ter\x18\x03 \x01(\x04\x12\x10\n\x08order_by\x18\x04 \x01(\t\x12\x19\n\x0cmax_attempts\x18\x05 \x01(\rH\x00\x88\x01\x01\x12\x1e\n\x11\x61\x63k_within_millis\x18\x06 \x01(\rH\x01\x88\x01\x01\x12\x0e\n\x06strict\x18\x07 \x01(\x08\x12\x0b\n\x03key\x18\x08 \x01(\tB\x0f\n\r_max_attemptsB\x14\n\x12_ack_within_millis\"6\n\x15\x44\x65leteConsumerRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x0b\n\x03key\x18\x02 \x01(\t\"\"\n\x0f\x43onsumerChanged\x12\x0f\n\x07\x63hanged\x18\x01 \x01(\x08\"\x16\n\x14ListConsumersRequest\"=\n\x0c\x43onsumerList\x12-\n\tconsumers\x18\x01 \x03(\x0b\x32\x1a.kestrel.v1.ConsumerStatus\"\x94\x01\n\x0e\x43onsumerStatus\x12&\n\x08\x63onsumer\x18\x01 \x01(\x0b\x32\x14.kestrel.v1.Consumer\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x12\n\nlag_events\x18\x03 \x01(\x04\x12\x12\n\nlag_millis\x18\x04 \x01(\x04\x12\x0e\n\x06parked\x18\x05 \x01(\x04\x12\x10\n\x08\x63ounting\x18\x06 \x01(\x08\"s\n\x0eReceiveRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x03max\x18\x02 \x01(\rH\x00\x88\x01\x01\x12\x13\n\x0bwait_millis\x18\x03 \x01(\r\x12\x10\n\x08\x63onfirms\x18\x04 \x01(\x08\x12\x0e\n\x06worker\x18\x05 \x01(\tB\x06\n\x04_max\"R\n\x0e\x43onfirmRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x08receipts\x18\x02 \x03(\t\x12\x0e\n\x06worker\x18\x03 \x01(\t\x12\x0c\n\x04\x65\x63ho\x18\x04 \x01(\t\"\x8a\x01\n\x08Messages\x12%\n\x08messages\x18\x01 \x03(\x0b\x32\x13.kestrel.v1.Message\x12\x10\n\x08order_by\x18\x02 \x01(\t\x12\x14\n\x0cmax_attempts\x18\x03 \x01(\r\x12\x19\n\x11\x61\x63k_within_millis\x18\x04 \x01(\r\x12\x14\n\x0c\x61pplied_term\x18\x0f \x01(\x04\"T\n\x07Message\x12\x0f\n\x07receipt\x18\x01 \x01(\t\x12\x0f\n\x07\x61ttempt\x18\x02 \x01(\r\x12\'\n\x06\x65vents\x18\x03 \x03(\x0b\x32\x17.kestrel.v1.StoredEvent\"0\n\nAckRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x08receipts\x18\x02 \x03(\t\"i\n\x0bNackRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x10\n\x08receipts\x18\x02 \x03(\t\x12\r\n\x05\x65rror\x18\x03 \x01(\t\x12\x14\n\x0c\x64\x65lay_millis\x18\x04 \x01(\r\x12\x11\n\tunhandled\x18\x05 \x01(\x08\"&\n\x07Settled\x12\r\n\x05stale\x18\x01 \x03(\t\x12\x0c\n\x04\x65\x63ho\x18\x02 \x01(\t\"4\n\x11ListParkedRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x04\"7\n\nParkedList\x12)\n\x06parked\x18\x01 \x03(\x0b\x32\x19.kestrel.v1.ParkedMessage\"P\n\rParkedMessage\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0c\n\x04last\x18\x02 \x01(\x04\x12\x10\n\x08\x61ttempts\x18\x03 \x01(\r\x12\r\n\x05\x65rror\x18\x04 \x01(\t\"R\n\rUnparkRequest\x12\x10\n\x08\x63onsumer\x18\x01 \x01(\t\x12\x15\n\x08position\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0b\n\x03key\x18\x03 \x01(\tB\x0b\n\t_position\"\x1c\n\x08Unparked\x12\x10\n\x08messages\x18\x01 \x01(\x04\x32\xf2\x04\n\tConsumers\x12\x38\n\x03Put\x12\x14.kestrel.v1.Consumer\x1a\x1b.kestrel.v1.ConsumerChanged\x12H\n\x06\x44\x65lete\x12!.kestrel.v1.DeleteConsumerRequest\x1a\x1b.kestrel.v1.ConsumerChanged\x12\x42\n\x04List\x12 .kestrel.v1.ListConsumersRequest\x1a\x18.kestrel.v1.ConsumerList\x12;\n\x07Receive\x12\x1a.kestrel.v1.ReceiveRequest\x1a\x14.kestrel.v1.Messages\x12:\n\x07\x43onfirm\x12\x1a.kestrel.v1.ConfirmRequest\x1a\x13.kestrel.v1.Settled\x12\x32\n\x03\x41\x63k\x12\x16.kestrel.v1.AckRequest\x1a\x13.kestrel.v1.Settled\x12\x34\n\x04Nack\x12\x17.kestrel.v1.NackRequest\x1a\x13.kestrel.v1.Settled\x12\x43\n\nListParked\x12\x1d.kestrel.v1.ListParkedRequest\x1a\x16.kestrel.v1.ParkedList\x12\x39\n\x06Replay\x12\x19.kestrel.v1.UnparkRequest\x1a\x14.kestrel.v1.Unparked\x12:\n\x07\x44iscard\x12\x19.kestrel.v1.UnparkRequest\x1a\x14.kestrel.v1.UnparkedB$\n\x13io.kestrel.protocolB\rConsumersWireb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -44,31 +44,31 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CONSUMERLIST']._serialized_start=403
   _globals['_CONSUMERLIST']._serialized_end=464
   _globals['_CONSUMERSTATUS']._serialized_start=467
-  _globals['_CONSUMERSTATUS']._serialized_end=597
-  _globals['_RECEIVEREQUEST']._serialized_start=599
-  _globals['_RECEIVEREQUEST']._serialized_end=714
-  _globals['_CONFIRMREQUEST']._serialized_start=716
-  _globals['_CONFIRMREQUEST']._serialized_end=798
-  _globals['_MESSAGES']._serialized_start=801
-  _globals['_MESSAGES']._serialized_end=939
-  _globals['_MESSAGE']._serialized_start=941
-  _globals['_MESSAGE']._serialized_end=1025
-  _globals['_ACKREQUEST']._serialized_start=1027
-  _globals['_ACKREQUEST']._serialized_end=1075
-  _globals['_NACKREQUEST']._serialized_start=1077
-  _globals['_NACKREQUEST']._serialized_end=1182
-  _globals['_SETTLED']._serialized_start=1184
-  _globals['_SETTLED']._serialized_end=1222
-  _globals['_LISTPARKEDREQUEST']._serialized_start=1224
-  _globals['_LISTPARKEDREQUEST']._serialized_end=1276
-  _globals['_PARKEDLIST']._serialized_start=1278
-  _globals['_PARKEDLIST']._serialized_end=1333
-  _globals['_PARKEDMESSAGE']._serialized_start=1335
-  _globals['_PARKEDMESSAGE']._serialized_end=1415
-  _globals['_UNPARKREQUEST']._serialized_start=1417
-  _globals['_UNPARKREQUEST']._serialized_end=1499
-  _globals['_UNPARKED']._serialized_start=1501
-  _globals['_UNPARKED']._serialized_end=1529
-  _globals['_CONSUMERS']._serialized_start=1532
-  _globals['_CONSUMERS']._serialized_end=2158
+  _globals['_CONSUMERSTATUS']._serialized_end=615
+  _globals['_RECEIVEREQUEST']._serialized_start=617
+  _globals['_RECEIVEREQUEST']._serialized_end=732
+  _globals['_CONFIRMREQUEST']._serialized_start=734
+  _globals['_CONFIRMREQUEST']._serialized_end=816
+  _globals['_MESSAGES']._serialized_start=819
+  _globals['_MESSAGES']._serialized_end=957
+  _globals['_MESSAGE']._serialized_start=959
+  _globals['_MESSAGE']._serialized_end=1043
+  _globals['_ACKREQUEST']._serialized_start=1045
+  _globals['_ACKREQUEST']._serialized_end=1093
+  _globals['_NACKREQUEST']._serialized_start=1095
+  _globals['_NACKREQUEST']._serialized_end=1200
+  _globals['_SETTLED']._serialized_start=1202
+  _globals['_SETTLED']._serialized_end=1240
+  _globals['_LISTPARKEDREQUEST']._serialized_start=1242
+  _globals['_LISTPARKEDREQUEST']._serialized_end=1294
+  _globals['_PARKEDLIST']._serialized_start=1296
+  _globals['_PARKEDLIST']._serialized_end=1351
+  _globals['_PARKEDMESSAGE']._serialized_start=1353
+  _globals['_PARKEDMESSAGE']._serialized_end=1433
+  _globals['_UNPARKREQUEST']._serialized_start=1435
+  _globals['_UNPARKREQUEST']._serialized_end=1517
+  _globals['_UNPARKED']._serialized_start=1519
+  _globals['_UNPARKED']._serialized_end=1547
+  _globals['_CONSUMERS']._serialized_start=1550
+  _globals['_CONSUMERS']._serialized_end=2176
 # @@protoc_insertion_point(module_scope)

@@ -51,18 +51,20 @@ class ConsumerList(_message.Message):
     def __init__(self, consumers: _Optional[_Iterable[_Union[ConsumerStatus, _Mapping]]] = ...) -> None: ...
 
 class ConsumerStatus(_message.Message):
-    __slots__ = ("consumer", "position", "lag_events", "lag_millis", "parked")
+    __slots__ = ("consumer", "position", "lag_events", "lag_millis", "parked", "counting")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     LAG_EVENTS_FIELD_NUMBER: _ClassVar[int]
     LAG_MILLIS_FIELD_NUMBER: _ClassVar[int]
     PARKED_FIELD_NUMBER: _ClassVar[int]
+    COUNTING_FIELD_NUMBER: _ClassVar[int]
     consumer: Consumer
     position: int
     lag_events: int
     lag_millis: int
     parked: int
-    def __init__(self, consumer: _Optional[_Union[Consumer, _Mapping]] = ..., position: _Optional[int] = ..., lag_events: _Optional[int] = ..., lag_millis: _Optional[int] = ..., parked: _Optional[int] = ...) -> None: ...
+    counting: bool
+    def __init__(self, consumer: _Optional[_Union[Consumer, _Mapping]] = ..., position: _Optional[int] = ..., lag_events: _Optional[int] = ..., lag_millis: _Optional[int] = ..., parked: _Optional[int] = ..., counting: bool = ...) -> None: ...
 
 class ReceiveRequest(_message.Message):
     __slots__ = ("consumer", "max", "wait_millis", "confirms", "worker")

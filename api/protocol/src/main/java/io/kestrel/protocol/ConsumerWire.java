@@ -44,6 +44,7 @@ public final class ConsumerWire {
                 .setLagEvents(status.lagEvents())
                 .setLagMillis(status.lagMillis())
                 .setParked(status.parked())
+                .setCounting(status.counting())
                 .build();
     }
 
@@ -53,7 +54,8 @@ public final class ConsumerWire {
                 Position.of(wire.getPosition()),
                 wire.getLagEvents(),
                 wire.getLagMillis(),
-                wire.getParked());
+                wire.getParked(),
+                wire.getCounting());
     }
 
     public static ConsumersWire.ParkedMessage toWire(ParkedMessage parked) {

@@ -92,7 +92,9 @@ public final class ConsumerCommand {
             client.consumers().put(consumer);
             ConsumerStatus status = statusOf(name, client);
             output.result(
-                    () -> "%s is ready for workers. Events left: %,d.".formatted(name, status.lagEvents()),
+                    () -> "%s is ready for workers. Events left: %s."
+                            .formatted(
+                                    name, status.counting() ? "still counting" : "%,d".formatted(status.lagEvents())),
                     () -> toJson(status));
         }
     }
@@ -204,18 +206,18 @@ public final class ConsumerCommand {
             table.add(
                     one.definition().name(),
                     one.position(),
-                    one.lagEvents(),
-                    one.lagEvents() == 0 ? "-" : "%.1f s".formatted(one.lagMillis() / 1e3),
+                    one.counting() ? "counting" : one.lagEvents(),
+                    one.counting() || one.lagEvents() == 0 ? "-" : "%.1f s".formatted(one.lagMillis() / 1e3),
                     one.parked());
         return table.toString();
     }
 
     private static ObjectNode toJson(ConsumerStatus status) {
-        return toJson(status.definition())
-                .put("position", status.position().value())
-                .put("lagEvents", status.lagEvents())
-                .put("lagMillis", status.lagMillis())
-                .put("parked", status.parked());
+        ObjectNode json =
+                toJson(status.definition()).put("position", status.position().value());
+        if (status.counting()) json.put("counting", true);
+        else json.put("lagEvents", status.lagEvents()).put("lagMillis", status.lagMillis());
+        return json.put("parked", status.parked());
     }
 
     private static ObjectNode toJson(ConsumerDefinition consumer) {

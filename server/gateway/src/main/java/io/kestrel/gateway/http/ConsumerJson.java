@@ -129,18 +129,20 @@ final class ConsumerJson {
 
     static void write(ConsumerStatus status, JsonOut out) {
         ConsumerDefinition consumer = status.definition();
-        out.object(() -> out.field("name", consumer.name())
-                .name("query")
-                .object(() -> write(consumer.query(), out))
-                .cursor("after", consumer.after())
-                .field("orderBy", consumer.orderBy())
-                .field("maxAttempts", consumer.maxAttempts())
-                .field("ackWithinMillis", consumer.ackWithin().toMillis())
-                .field("strict", consumer.strict())
-                .position("position", status.position())
-                .field("lagEvents", status.lagEvents())
-                .field("lagMillis", status.lagMillis())
-                .field("parked", status.parked()));
+        out.object(() -> {
+            out.field("name", consumer.name())
+                    .name("query")
+                    .object(() -> write(consumer.query(), out))
+                    .cursor("after", consumer.after())
+                    .field("orderBy", consumer.orderBy())
+                    .field("maxAttempts", consumer.maxAttempts())
+                    .field("ackWithinMillis", consumer.ackWithin().toMillis())
+                    .field("strict", consumer.strict())
+                    .position("position", status.position());
+            if (status.counting()) out.field("counting", true);
+            else out.field("lagEvents", status.lagEvents()).field("lagMillis", status.lagMillis());
+            out.field("parked", status.parked());
+        });
     }
 
     private static void write(Query query, JsonOut out) {

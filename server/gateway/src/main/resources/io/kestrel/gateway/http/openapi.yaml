@@ -723,6 +723,7 @@ components:
         position: {type: integer, format: int64, readOnly: true, description: Every message through here is settled.}
         lagEvents: {type: integer, format: int64, readOnly: true, description: How many matching events are left.}
         lagMillis: {type: integer, format: int64, readOnly: true, description: The age of the oldest of those.}
+        counting: {type: boolean, readOnly: true, description: Stands in place of the two lags while a costly query's events are being counted.}
         parked: {type: integer, format: int64, readOnly: true}
     RuleName: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$"}
     Rule:

@@ -1,10 +1,7 @@
 package io.kestrel.node.consumer;
 
 import io.kestrel.index.api.IndexView;
-import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerStatus;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
@@ -12,30 +9,41 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Workers;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Works out how far each consumer has come, from this node's own index. For the status it does so each second, one at a time. */
 public final class ConsumerMonitor implements AutoCloseable {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long LONGEST_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** @param hasLagMillis whether that figure is exact, as it may be while the events are still being counted */
+    private record Reading(Counted counted, ConsumerStatus status, boolean hasLagMillis) {}
+
+    /** What was counted in one index does not hold for the next. */
+    private record Counted(long consumer, int indexGeneration) {}
 
     private final LocalState state;
     private final LongSupplier clockMillis;
     private final Failures failures;
     private final Loop loop;
+    private final Map<Counted, LagCounter> counters = new ConcurrentHashMap<>();
     private volatile List<Map<String, Object>> latest = List.of();
     /** The figures of the round that is under way, by name. */
     private final SequencedMap<String, Map<String, Object>> round = new LinkedHashMap<>();
 
+    private final Set<Counted> inRound = new HashSet<>();
+    private boolean isCounting;
     private @Nullable ChainHead seen;
 
     public ConsumerMonitor(LocalState state, LongSupplier clockMillis, Workers workers) {
@@ -46,18 +54,20 @@ public final class ConsumerMonitor implements AutoCloseable {
         loop.start();
     }
 
-    /** For the status. */
+    /** For the status. A lag that is not known yet is left out, and so is everything while this node is not ready. */
     public List<Map<String, Object>> details() {
-        return latest;
+        return state.readiness().isReady() ? latest : List.of();
     }
 
-    private static Map<String, Object> figures(ConsumerStatus status) {
-        return Map.of(
-                "name", status.definition().name(),
-                "position", status.position().value(),
-                "lagEvents", status.lagEvents(),
-                "lagMillis", status.lagMillis(),
-                "parked", status.parked());
+    private static Map<String, Object> figures(Reading reading) {
+        ConsumerStatus status = reading.status();
+        Map<String, Object> figures = new LinkedHashMap<>();
+        figures.put("name", status.definition().name());
+        figures.put("position", status.position().value());
+        if (!status.counting()) figures.put("lagEvents", status.lagEvents());
+        if (reading.hasLagMillis()) figures.put("lagMillis", status.lagMillis());
+        figures.put("parked", status.parked());
+        return figures;
     }
 
     private long refresh() {
@@ -65,65 +75,71 @@ public final class ConsumerMonitor implements AutoCloseable {
             if (!state.readiness().isReady()) return INTERVAL_NANOS;
             IndexView view = state.indexed().view();
             if (latest.isEmpty() && view.end().chain().equals(seen)) return INTERVAL_NANOS;
-            if (statusAfter(round.isEmpty() ? "" : round.lastEntry().getKey(), _ -> true, view)
+            if (readAfter(round.isEmpty() ? "" : round.lastEntry().getKey(), _ -> true, view)
                             .orElse(null)
-                    instanceof ConsumerStatus next) {
-                round.put(next.definition().name(), figures(next));
+                    instanceof Reading next) {
+                round.put(next.status().definition().name(), figures(next));
+                inRound.add(next.counted());
+                isCounting |= next.status().counting();
                 return Loop.AGAIN;
             }
             latest = List.copyOf(round.values());
+            counters.keySet().retainAll(inRound);
             seen = view.end().chain();
         } catch (RuntimeException failure) {
             failures.explain(failure);
         }
+        long restNanos = isCounting ? STEP_NANOS : INTERVAL_NANOS;
         round.clear();
-        return INTERVAL_NANOS;
+        inRound.clear();
+        isCounting = false;
+        return restNanos;
     }
 
     /** Of the next consumer, in the order of names, whose query is wanted. */
     Optional<ConsumerStatus> statusAfter(String name, Predicate<Query> wanted, IndexView view) {
+        return readAfter(name, wanted, view).map(Reading::status);
+    }
+
+    /** Empty if it is being created or deleted. */
+    Optional<ConsumerStatus> status(StoredConsumer consumer) {
+        return read(consumer).map(Reading::status);
+    }
+
+    private Optional<Reading> readAfter(String name, Predicate<Query> wanted, IndexView view) {
         for (String passed = name;
                 ConsumerRows.after(passed, view) instanceof StoredConsumer next;
                 passed = next.definition().name()) {
-            Optional<ConsumerStatus> status =
-                    wanted.test(next.definition().query()) ? status(next, view) : Optional.empty();
-            if (status.isPresent()) return status;
+            Optional<Reading> reading = wanted.test(next.definition().query()) ? read(next) : Optional.empty();
+            if (reading.isPresent()) return reading;
         }
         return Optional.empty();
     }
 
-    /** Empty if it is being created or deleted. */
-    Optional<ConsumerStatus> status(StoredConsumer consumer, IndexView view) {
-        return Optional.ofNullable(new ConsumerRows(consumer.id()).progress(view))
-                .map(progress -> status(consumer.definition(), progress, view));
-    }
-
-    private ConsumerStatus status(ConsumerDefinition consumer, ConsumerProgress progress, IndexView view) {
-        long head = view.head();
-        long after = progress.settledThrough();
-        long lagEvents = progress.unsettledEvents()
-                + unlessCostly(
-                        () -> view.count(consumer.query(), progress.frontier(), head), head - progress.frontier());
-        long[] oldest = lagEvents == 0
-                ? new long[0]
-                : unlessCostly(() -> view.find(consumer.query(), after, head, false, 1), new long[] {after + 1});
-        if (oldest.length == 0)
-            return new ConsumerStatus(consumer, Position.of(Math.max(head, after)), lagEvents, 0, progress.parked());
-        long lagMillis =
-                clockMillis.getAsLong() - state.applied().event(oldest[0]).timestampMillis();
-        return new ConsumerStatus(
-                consumer, Position.of(oldest[0] - 1), lagEvents, Math.max(0, lagMillis), progress.parked());
-    }
-
-    private static <T> T unlessCostly(Supplier<T> question, T bound) {
-        try {
-            Runnable giveUp = () -> {
-                throw new OutOfTimeException();
-            };
-            return TimeLimit.until(System.nanoTime() + LONGEST_COUNT_NANOS, giveUp, question);
-        } catch (OutOfTimeException _) {
-            return bound;
+    private Optional<Reading> read(StoredConsumer consumer) {
+        var counted = new Counted(consumer.id(), state.indexed().generation());
+        LagCounter counter = counters.computeIfAbsent(counted, _ -> new LagCounter(STEP_NANOS));
+        ConsumerProgress progress;
+        LagCounter.Lag lag;
+        synchronized (counter) {
+            // The newest, since the counter may be ahead of the caller's.
+            IndexView view = state.indexed().view();
+            progress = new ConsumerRows(consumer.id()).progress(view);
+            if (progress == null) return Optional.empty();
+            lag = counter.advance(consumer.definition().query(), progress, view);
         }
+        long lagMillis = lag.events() == 0
+                ? 0
+                : clockMillis.getAsLong()
+                        - state.applied().event(lag.position() + 1).timestampMillis();
+        var status = new ConsumerStatus(
+                consumer.definition(),
+                Position.of(lag.position()),
+                lag.events(),
+                Math.max(0, lagMillis),
+                progress.parked(),
+                !lag.isCounted() || !lag.hasAge());
+        return Optional.of(new Reading(counted, status, lag.hasAge()));
     }
 
     @Override

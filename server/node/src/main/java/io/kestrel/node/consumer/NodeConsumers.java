@@ -95,7 +95,7 @@ public final class NodeConsumers implements Consumers {
         return await(reads.inPool(
                 Consistency.FRESH,
                 caller,
-                view -> ConsumerRows.named(consumer, view).flatMap(found -> monitor.status(found, view))));
+                view -> ConsumerRows.named(consumer, view).flatMap(monitor::status)));
     }
 
     private static void chargeForAQuery(Caller caller) {
