@@ -1,7 +1,6 @@
-# UNTESTED: a test checks that these metrics exist, but none evaluates the expressions.
-#
 # Example alerts. They expect one Prometheus job for each cluster, whose name begins with "kestrel".
 # Tune the thresholds to your load. docs/operations.md says what to do about each failure.
+# A node that lags or is cut off keeps old figures, so what holds for the whole cluster is taken from its leader.
 groups:
   - name: kestrel
     rules:
@@ -124,14 +123,14 @@ groups:
           summary: "{{ $labels.instance }} has mended its log from its peers. If it happens again, replace its disk."
 
       - alert: KestrelConsumerBehind
-        expr: min by (job, consumer) (kestrel_consumer_lag_seconds) > 60
+        expr: max by (job, consumer) (kestrel_consumer_lag_seconds and on (job, instance) kestrel_is_leader == 1) > 60
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The consumer {{ $labels.consumer }} is more than a minute behind. Are its workers running?"
 
       - alert: KestrelConsumerParked
-        expr: min by (job, consumer) (kestrel_consumer_parked_messages) > 0
+        expr: max by (job, consumer) (kestrel_consumer_parked_messages and on (job, instance) kestrel_is_leader == 1) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -159,21 +158,28 @@ groups:
           summary: "The voters' clocks have stepped forward. Correct them, or run `kestrel confirm-clock`."
 
       - alert: KestrelFollowUpsOverdue
-        expr: min by (job) (kestrel_follow_ups_overdue_seconds) > 60
+        expr: max by (job) (kestrel_follow_ups_overdue_seconds and on (job, instance) kestrel_is_leader == 1) > 60
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Follow-ups have been due for over a minute. Does the cluster commit?"
 
       - alert: KestrelViewNotRunning
-        expr: max by (job, view, version) (kestrel_view_running) == 0
+        expr: max by (job, view, version) (kestrel_view_running and on (job, instance) kestrel_has_leader == 1) == 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "The view {{ $labels.view }} has stopped, or has no instance left. The console says why."
 
       - alert: KestrelViewBehind
-        expr: min by (job, view) (kestrel_view_lag_seconds) > 60 or max by (job, view) (kestrel_view_parked_events) > 0
+        # The worst that a node hears from it, or else the leader's figure. A version that is still being built does not count.
+        expr: >
+          min by (job, view) (
+            max by (job, view, version) (
+              kestrel_view_lag_seconds and kestrel_view_running == 1 and on (job, instance) kestrel_has_leader == 1)
+            or max by (job, view, version) (kestrel_view_lag_seconds and on (job, instance) kestrel_is_leader == 1)
+          ) > 60
+          or max by (job, view) (kestrel_view_parked_events and on (job, instance) kestrel_has_leader == 1) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
