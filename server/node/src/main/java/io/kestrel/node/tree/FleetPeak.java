@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** Read replicas are in no membership, so a dead one shows only as a count that has fallen. Thread-safe. */
 final class FleetPeak {
     /** After that, the fleet is taken to have been made smaller on purpose. */
-    private static final long REMEMBERED_NANOS = TimeUnit.HOURS.toNanos(1);
+    static final long REMEMBERED_NANOS = TimeUnit.HOURS.toNanos(1);
 
     /** One that moves to another parent is counted twice until the first has forgotten it. */
     private static final long SETTLES_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -1,5 +1,6 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.wire.MalformedException;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
@@ -12,7 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a voter's {@link FleetPeak} while every voter is down. It has a thread, so that no status waits for the disk. */
+/**
+ * Keeps a voter's {@link FleetPeak} and {@link KnownReplicas} while every voter is down. It has a thread, so that no status waits for the
+ * disk.
+ */
 final class FleetPeakFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FleetPeakFile.class);
     private static final int FORMAT_VERSION = 1;
@@ -20,26 +24,41 @@ final class FleetPeakFile implements AutoCloseable {
 
     private final CheckedFile file;
     private final FleetPeak peak;
+    private final CheckedFile knownFile;
+    private final KnownReplicas known;
     private final InstantSource clock;
     private final Loop loop;
     private FleetPeak.Count saved = new FleetPeak.Count(0, 0);
+    private long savedChanges;
 
-    FleetPeakFile(NodeConfig config, FleetPeak peak) {
+    FleetPeakFile(NodeConfig config, FleetPeak peak, KnownReplicas known) {
         this.peak = peak;
+        this.known = known;
         file = new CheckedFile(config.folder().resolve("most-replicas"), FORMAT_VERSION);
+        knownFile = new CheckedFile(config.folder().resolve("known-replicas"), FORMAT_VERSION);
         clock = config.clock();
         loop = new Loop("fleet-peak", this::saveAnyChange, config.onFatal());
     }
 
     void start() {
+        unlessDamaged(
+                file,
+                () -> file.readIfShaped(bytes -> bytes.length == BYTES)
+                        .map(ByteBuffer::wrap)
+                        .ifPresent(this::restore));
+        unlessDamaged(
+                knownFile,
+                () -> knownFile.read().ifPresent(bytes -> known.restore(bytes, System.nanoTime(), clock.millis())));
+        savedChanges = known.changes();
+        loop.start();
+    }
+
+    private static void unlessDamaged(CheckedFile file, Runnable reading) {
         try {
-            file.readIfShaped(bytes -> bytes.length == BYTES)
-                    .map(ByteBuffer::wrap)
-                    .ifPresent(this::restore);
-        } catch (DamagedFileException _) {
+            reading.run();
+        } catch (DamagedFileException | MalformedException _) {
             LOG.warn("{} is damaged, so a read replica that is down may not be missed. Check this disk.", file);
         }
-        loop.start();
     }
 
     private void restore(ByteBuffer in) {
@@ -50,21 +69,33 @@ final class FleetPeakFile implements AutoCloseable {
     }
 
     private long saveAnyChange() {
-        FleetPeak.Count now = peak.count(System.nanoTime());
-        boolean missesSome = now.missedNanos() > 0;
-        if (now.most() == saved.most() && missesSome == (saved.missedNanos() > 0)) return Loop.UNTIL_SIGNALLED;
-        long missedSinceMillis = missesSome ? clock.millis() - TimeUnit.NANOSECONDS.toMillis(now.missedNanos()) : 0;
         try {
-            file.write(ByteBuffer.allocate(BYTES)
-                    .putLong(now.most())
-                    .putLong(missedSinceMillis)
-                    .array());
-            saved = now;
+            saveKnown();
+            savePeak();
         } catch (UncheckedIOException failure) {
             if (Disk.hasFailed(failure)) throw failure;
-            LOG.debug("Cannot write {} yet", file, failure);
+            LOG.debug("Cannot save the read replicas yet", failure);
         }
         return Loop.UNTIL_SIGNALLED;
+    }
+
+    private void saveKnown() {
+        long changes = known.changes();
+        if (changes == savedChanges) return;
+        knownFile.write(known.encode(System.nanoTime(), clock.millis()));
+        savedChanges = changes;
+    }
+
+    private void savePeak() {
+        FleetPeak.Count now = peak.count(System.nanoTime());
+        boolean missesSome = now.missedNanos() > 0;
+        if (now.most() == saved.most() && missesSome == (saved.missedNanos() > 0)) return;
+        long missedSinceMillis = missesSome ? clock.millis() - TimeUnit.NANOSECONDS.toMillis(now.missedNanos()) : 0;
+        file.write(ByteBuffer.allocate(BYTES)
+                .putLong(now.most())
+                .putLong(missedSinceMillis)
+                .array());
+        saved = now;
     }
 
     void onCounted() {

@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part in the tree of read replicas, whether it is a voter at a root or a replica further down. */
 public final class ReplicaTree implements AutoCloseable {
+    private static final int MOST_KNOWN_BY_A_VOTER = 1024;
+
     private final PeerNetwork network;
     private final Member self;
     private final FeedSource source;
     private final Feeder feeder;
     private final FleetPeak peak = new FleetPeak();
+    private final KnownReplicas known;
 
     /** Null on a read replica. */
     private final @Nullable FleetPeakFile peakFile;
@@ -53,7 +56,8 @@ public final class ReplicaTree implements AutoCloseable {
                 state.readiness()::isReady,
                 Runtime.getRuntime().maxMemory() / 16,
                 config.onFatal());
-        peakFile = source instanceof VoterFeedSource root ? new FleetPeakFile(config, root.peak) : null;
+        known = new KnownReplicas(self.voter() ? MOST_KNOWN_BY_A_VOTER : 2 * SubtreeSummary.SAMPLE_SIZE);
+        peakFile = source instanceof VoterFeedSource root ? new FleetPeakFile(config, root.peak, known) : null;
         if (peakFile != null) peakFile.start();
         if (consensus instanceof ReadReplica replica) replica.passOnThrough(feeder);
         if (source instanceof VoterFeedSource root) root.serveSummary(feeder::subtree);
@@ -79,13 +83,18 @@ public final class ReplicaTree implements AutoCloseable {
 
     public Map<String, Object> details() {
         Map<String, Object> details = new LinkedHashMap<>();
-        long replicas = source.fleet(feeder.subtree()).replicas();
-        details.put("replicas", replicas);
+        SubtreeSummary fleet = source.fleet(feeder.subtree());
+        known.note(fleet, System.nanoTime());
+        long mostAtOnce = source instanceof VoterFeedSource root
+                ? root.mostReplicasLately(feeder.subtree())
+                : peak.note(fleet.replicas(), System.nanoTime());
+        details.put("replicas", fleet.replicas());
+        details.put("replicasLately", Math.max(mostAtOnce, known.size()));
         details.put(
-                "replicasLately",
-                source instanceof VoterFeedSource root
-                        ? root.mostReplicasLately(feeder.subtree())
-                        : peak.note(replicas, System.nanoTime()));
+                "absentReplicas",
+                known.absent().stream()
+                        .map(one -> Map.of("id", one.id(), "grpc", one.grpcAddress(), "peer", one.peerAddress()))
+                        .toList());
         if (peakFile != null) peakFile.onCounted();
         details.put("depth", source.depth());
         if (!self.zone().isEmpty()) details.put("zone", self.zone());

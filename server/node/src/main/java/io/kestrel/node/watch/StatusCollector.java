@@ -59,8 +59,11 @@ public final class StatusCollector {
             latestHasBegun = true;
         }
         NodeStatus own = ownStatus.get();
-        List<CompletableFuture<Optional<NodeStatus>>> calls =
-                othersToAsk(own).map(this::statusOf).toList();
+        List<CompletableFuture<Optional<NodeStatus>>> calls = Stream.concat(
+                        othersToAsk(own).map(Member::peerAddress), absentReplicas(own))
+                .distinct()
+                .map(this::statusOf)
+                .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> Stream.concat(Stream.of(own), calls.stream().flatMap(call -> call.join().stream()))
                         .toList());
@@ -76,14 +79,24 @@ public final class StatusCollector {
                         && (member.voter() || withReplicas));
     }
 
+    /** Their addresses. They may only be catching up, or lack a leader as this node does. */
+    private static Stream<String> absentReplicas(NodeStatus own) {
+        if (!(own.details().get("tree") instanceof Map<?, ?> tree && tree.get("absentReplicas") instanceof List<?> all))
+            return Stream.empty();
+        return all.stream()
+                .map(each -> (Map<?, ?>) each)
+                .filter(replica -> !own.node().equals(replica.get("id")))
+                .map(replica -> String.valueOf(replica.get("peer")));
+    }
+
     private static long replicasInCluster(NodeStatus status) {
         return status.details().get("tree") instanceof Map<?, ?> tree && tree.get("replicas") instanceof Number count
                 ? count.longValue()
                 : 0;
     }
 
-    private CompletableFuture<Optional<NodeStatus>> statusOf(Member member) {
-        return network.call(member.peerAddress(), PeerServices.STATUS, new byte[0], TIMEOUT)
+    private CompletableFuture<Optional<NodeStatus>> statusOf(String peerAddress) {
+        return network.call(peerAddress, PeerServices.STATUS, new byte[0], TIMEOUT)
                 .thenApply(StatusCollector::parse)
                 .exceptionally(_ -> Optional.empty());
     }

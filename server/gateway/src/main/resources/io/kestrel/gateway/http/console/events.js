@@ -5,7 +5,7 @@ import { call, repeat } from "./api.js";
 import { byId, isSelected, redraw, whole } from "./dom.js";
 import { rulesCovering, tagHistory } from "./history.js";
 import { go } from "./links.js";
-import { loneTag, parseQuery } from "./query.js";
+import { asOneName, loneTag, parseQuery } from "./query.js";
 import { SEEK_HINTS, parsePosition, seek } from "./seek.js";
 import { eventTable } from "./table.js";
 
@@ -18,9 +18,11 @@ let current = { parameters: {} };
 
 export function startEvents() {
   const turnTo = place => go("events", { query: current.parameters.query, ...place });
-  byId("search").onsubmit = submission => {
+  byId("search").onsubmit = async submission => {
     submission.preventDefault();
-    go("events", { query: byId("query").value });
+    const typed = byId("query").value;
+    const name = asOneName(typed);
+    go("events", { query: name && (await matchesAny(name)) && !(await matchesAny(typed)) ? name : typed });
   };
   byId("seek").onsubmit = submission => {
     submission.preventDefault();
@@ -49,6 +51,15 @@ export function showEvents(parameters) {
   say("Reading…", "quiet");
   current = { parameters, opened: new Set() };
   load(current);
+}
+
+async function matchesAny(typed) {
+  try {
+    return (await call("v1/read", { query: parseQuery(typed), limit: 1, backwards: true, consistency: "any" })).events.length > 0;
+  } catch {
+    // The search itself says what is wrong.
+    return false;
+  }
 }
 
 const showSeekHint = () => (byId("seek-to").placeholder = SEEK_HINTS[byId("seek-by").value]);

@@ -33,6 +33,9 @@ let previous = null;
 let rules = [];
 let views = [];
 
+/** The node that serves the page may be behind. */
+const bestInformed = () => previous && (leaderOf(previous.nodes) ?? previous.nodes[0]);
+
 async function survey() {
   // The nodes count when they are asked. The answer may then wait for a silent one.
   const millis = performance.now();
@@ -45,8 +48,8 @@ async function survey() {
   charts.forEach(chart => chart.add(millis, rates));
   if (!now) return;
   noteHistory(now.nodes[0].history);
-  showOverview(now.nodes, rates, views);
-  showFollowUps((leaderOf(now.nodes) ?? now.nodes[0]).details.followUps);
+  showOverview(now.nodes, rates, views, bestInformed().details.consumers ?? []);
+  showFollowUps(bestInformed().details.followUps);
   showRules(rules, leaderOf(now.nodes)?.details.rules, rates);
 }
 
@@ -59,7 +62,7 @@ async function listRules() {
 onSignIn(showLinkedPage);
 startEvents();
 startViews(reported => (views = reported));
-startConsumers(() => previous?.nodes[0]);
+startConsumers(() => previous?.nodes[0], () => bestInformed()?.details.consumers);
 startExplain();
 startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
 startTop();

@@ -9,23 +9,29 @@ const ROLE_TONES = { leader: "accent", follower: "blue", candidate: "warn", repl
 
 export const leaderOf = nodes => nodes.filter(node => node.role === "leader").sort((a, b) => b.term - a.term)[0];
 
-export function showOverview(nodes, rates, views) {
+export function showOverview(nodes, rates, views, consumers) {
   const leader = leaderOf(nodes);
   const head = Math.max(...nodes.map(node => node.head));
-  const silent = nodes[0].members.filter(member => (member.voter || surveysReplicas(nodes[0])) && !nodes.some(node => node.node === member.id));
+  const answers = ({ id }) => nodes.some(node => node.node === id);
+  const silent = nodes[0].members.filter(member => (member.voter || surveysReplicas(nodes[0])) && !answers(member));
+  const gone = absentReplicas(nodes).filter(replica => !answers(replica) && !silent.some(({ id }) => id === replica.id));
   const troubled = silent.length + nodes.filter(isTroubled).length;
-  const replicas = replicasInTrouble(leader ?? nodes[0]);
+  const replicas = Math.max(gone.length, replicasInTrouble(leader ?? nodes[0], nodes));
   const stuck = views.filter(({ state, problem, parked }) => ["stopped", "silent"].includes(state) || problem || parked).length;
+  const parked = consumers.reduce((sum, consumer) => sum + consumer.parked, 0);
 
   if (!nodes[0].history) showHealth("not founded", "warn");
   else if (!leader) showHealth("no leader", "bad");
   else if (troubled) showHealth(`${troubled} of ${nodes.length + silent.length} nodes in trouble`, "warn");
   else if (replicas) showHealth(`${plural(replicas, "read replica")} gone or not ready`, "warn");
   else if (stuck) showHealth(`${plural(stuck, "view")} in trouble`, "warn");
+  else if (parked) showHealth(plural(parked, "parked message"), "warn");
   else showHealth("healthy", "good");
 
   showFacts(nodes[0], leader, head);
-  const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates)]), ...silent.map(member => [member.id, silentRow(member)])];
+  const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates)]),
+    ...silent.map(member => [member.id, silentRow(member, "does not answer")]),
+    ...gone.map(replica => [replica.id, silentRow(replica, replica.wasAsked ? "does not answer" : "gone or not ready")])];
   rows.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
   redraw(byId("members"), ...rows.map(([, row]) => row));
   redraw(byId("repairs"), ...nodes.flatMap(repairs));
@@ -37,9 +43,17 @@ const isTroubled = ({ ready, waitingFor, details: { warnings, healing } }) =>
 
 const surveysReplicas = node => node.details.tree.replicas <= MOST_REPLICAS_LISTED;
 
-/** A node lists only those that are ready, and only a sample of a large fleet. */
-function replicasInTrouble(node) {
-  const { replicas, replicasLately = 0 } = node.details.tree;
+/** Those that any node misses. Only the node that serves the page has asked its own. */
+function absentReplicas(nodes) {
+  const missed = nodes.flatMap((node, i) => (node.details.tree.absentReplicas ?? []).map(replica => ({ ...replica, wasAsked: i === 0 })));
+  const isReady = ({ id }) => leaderOf(nodes)?.members.some(member => member.id === id);
+  return missed.filter((replica, i) => missed.findIndex(({ id }) => id === replica.id) === i && !isReady(replica));
+}
+
+/** A node lists only those that are ready, and only a sample of a large fleet. One that has just begun remembers none. */
+function replicasInTrouble(node, nodes) {
+  const { replicas } = node.details.tree;
+  const replicasLately = Math.max(...nodes.filter(each => each.role !== "replica").map(each => each.details.tree.replicasLately ?? 0));
   const unlisted = replicas - node.members.filter(member => !member.voter).length;
   return Math.max(0, replicasLately - replicas) + (surveysReplicas(node) ? Math.max(0, unlisted) : 0);
 }
@@ -74,12 +88,12 @@ function memberRow(node, head, rates) {
     stateCell(node, head));
 }
 
-function silentRow(member) {
+function silentRow(member, state) {
   return element("tr", {},
     nameCell(member.id, member, member.zone),
     cell(element("span", { class: "pill bad" }, "silent")),
     ...[1, 2, 3, 4].map(() => numberCell(null)),
-    element("td", { class: "bad" }, "does not answer"));
+    element("td", { class: "bad" }, state));
 }
 
 const nameCell = (id, member, zone) =>

@@ -1,9 +1,17 @@
 // Queries as on the command line, where a bare name is a tag. JSON serves for names that the short form cannot spell.
 
+const TERM = /^(?:(type|tag)=)?(.*)$/s;
+
 export function parseQuery(typed) {
   const text = typed.trim();
   if (text === "" || text === "*") return { items: [] };
   return text.startsWith("{") ? JSON.parse(text) : { items: text.split("|").map(parseItem) };
+}
+
+/** The text as one name, if the short form would split it. Otherwise null. */
+export function asOneName(typed) {
+  const [, kind = "tag", name] = TERM.exec(typed.trim());
+  return /[,|]/.test(name) && !typed.trim().startsWith("{") ? spell(kind, name) : null;
 }
 
 export function spell(kind, name) {
@@ -27,7 +35,7 @@ export function loneTag({ items }) {
 function parseItem(text) {
   const item = { types: [], tags: [] };
   for (const term of text.split(",")) {
-    const [, kind = "tag", name] = /^(?:(type|tag)=)?(.*)$/s.exec(term.trim());
+    const [, kind = "tag", name] = TERM.exec(term.trim());
     if (name === "") throw new Error("A name is missing. Write, for example: type=SeatSold, tag=show:7 | fan:ada");
     item[`${kind}s`].push(name);
   }
