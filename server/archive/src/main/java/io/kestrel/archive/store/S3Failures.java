@@ -88,6 +88,8 @@ final class S3Failures {
     }
 
     private static String adviceOn(AwsServiceException answer) {
+        if (codeOf(answer).equals("EntityTooLarge"))
+            return "it must take a segment or an index file in one PUT, so raise its limit on an object's size";
         return isDenial(answer)
                 ? "check the credentials and their rights"
                 : "check its name, its region and the credentials";

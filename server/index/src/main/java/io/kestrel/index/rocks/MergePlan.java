@@ -21,8 +21,17 @@ record MergePlan(List<List<LiveFileMetaData>> runs, int outputLevel, List<LiveFi
     /** A run joins newer ones if it is at most this many times as large as they are together. */
     private static final double LIKE_SIZE = 1.2;
 
-    /** @param live as RocksDB lists them: by level, and those of level 0 newest first */
-    static Optional<MergePlan> next(List<LiveFileMetaData> live, Collection<MergePlan> running) {
+    /** A merge of more tables' worth than this is long. */
+    private static final int LONG_MERGE_FILES = 8;
+
+    /** A long merge leaves out the newest runs that together are at most this many times smaller. */
+    private static final int SMALL_PART = 16;
+
+    /**
+     * @param live as RocksDB lists them: by level, and those of level 0 newest first
+     * @param fileBytes the size at which a merge's tables are cut
+     */
+    static Optional<MergePlan> next(List<LiveFileMetaData> live, Collection<MergePlan> running, long fileBytes) {
         List<List<LiveFileMetaData>> runs = runsOf(live);
         if (runs.size() < MOST_RUNS) return Optional.empty();
         Set<String> taken = running.stream()
@@ -35,8 +44,9 @@ record MergePlan(List<List<LiveFileMetaData>> runs, int outputLevel, List<LiveFi
                         && running.stream().noneMatch(plan -> plan.spans(table.level())))
                 .toList();
         int excess = (int) free.stream().filter(is -> is).count() - MOST_RUNS;
-        return first(runs, free, LIKE_SIZE, runs.size(), live)
-                .or(() -> first(runs, free, Double.POSITIVE_INFINITY, excess + 1, live))
+        var choice = new Choice(runs, free, fileBytes, live);
+        return choice.first(LIKE_SIZE, runs.size())
+                .or(() -> choice.first(Double.POSITIVE_INFINITY, excess + 1))
                 .filter(plan -> running.stream().noneMatch(other -> other.outputLevel == plan.outputLevel));
     }
 
@@ -44,27 +54,63 @@ record MergePlan(List<List<LiveFileMetaData>> runs, int outputLevel, List<LiveFi
         return into(table.level(), List.of(List.of(table)), live);
     }
 
-    private static Optional<MergePlan> first(
-            List<List<LiveFileMetaData>> runs,
-            List<Boolean> free,
-            double ratio,
-            int mostRuns,
-            List<LiveFileMetaData> live) {
-        for (int from = 0; from < runs.size(); from++) {
-            int to = from;
-            for (long bytes = 0; to < runs.size() && to - from < mostRuns && free.get(to); to++) {
-                long more =
-                        runs.get(to).stream().mapToLong(LiveFileMetaData::size).sum();
-                if (to > from && more > ratio * bytes) break;
-                bytes += more;
+    /** Ranges of runs include {@code from} and not {@code to}. */
+    private record Choice(
+            List<List<LiveFileMetaData>> runs, List<Boolean> free, long fileBytes, List<LiveFileMetaData> live) {
+        Optional<MergePlan> first(double ratio, int mostRuns) {
+            for (int from = 0; from < runs.size(); from++) {
+                int to = from;
+                for (long bytes = 0; isFree(to) && to - from < mostRuns; to++) {
+                    long more = bytes(to, to + 1);
+                    if (to > from && more > ratio * bytes) break;
+                    bytes += more;
+                }
+                if (to - from < 2) continue;
+                to = endThatKeepsTablesSmall(from, to);
+                if (to - from >= 2)
+                    return Optional.of(into(levelAbove(to), runs.subList(startOfTheBulk(from, to), to), live));
             }
-            if (to - from < 2) continue;
-            int nextLevel = to == runs.size()
-                    ? RocksSettings.LEVELS
-                    : runs.get(to).getFirst().level();
-            return Optional.of(into(Math.max(0, nextLevel - 1), runs.subList(from, to), live));
+            return Optional.empty();
         }
-        return Optional.empty();
+
+        /** RocksDB cuts no table of level 0. So a merge of more than one table's worth reaches down to a level, or takes less. */
+        private int endThatKeepsTablesSmall(int from, int to) {
+            if (levelAbove(to) > 0 || bytes(from, to) <= fileBytes) return to;
+            int end = to;
+            while (levelAbove(end) == 0 && isFree(end)) end++;
+            if (levelAbove(end) > 0) return end;
+            end = to;
+            while (bytes(from, end) > fileBytes) end--;
+            return end;
+        }
+
+        /** No newer run can sink below one that is being merged. So a long merge leaves the small runs, and their levels, free. */
+        private int startOfTheBulk(int from, int to) {
+            long whole = bytes(from, to);
+            int start = from;
+            while (whole > LONG_MERGE_FILES * fileBytes
+                    && to - start > 2
+                    && bytes(from, start + 1) <= whole / SMALL_PART) start++;
+            return start;
+        }
+
+        private int levelAbove(int run) {
+            int level = run == runs.size()
+                    ? RocksSettings.LEVELS
+                    : runs.get(run).getFirst().level();
+            return Math.max(0, level - 1);
+        }
+
+        private boolean isFree(int run) {
+            return run < runs.size() && free.get(run);
+        }
+
+        private long bytes(int from, int to) {
+            return runs.subList(from, to).stream()
+                    .flatMap(List::stream)
+                    .mapToLong(LiveFileMetaData::size)
+                    .sum();
+        }
     }
 
     private static MergePlan into(int level, List<List<LiveFileMetaData>> runs, List<LiveFileMetaData> live) {

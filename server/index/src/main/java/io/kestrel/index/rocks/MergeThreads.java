@@ -21,14 +21,16 @@ final class MergeThreads {
 
     private final RocksStore store;
     private final Merges merges;
+    private final long fileBytes;
     private final List<Thread> threads;
     private final Semaphore changes = new Semaphore(0);
     private volatile long resumeNanos = System.nanoTime();
     private volatile boolean stopping;
 
-    MergeThreads(RocksStore store, Merges merges, int count) {
+    MergeThreads(RocksStore store, Merges merges, int count, long fileBytes) {
         this.store = store;
         this.merges = merges;
+        this.fileBytes = fileBytes;
         // A merge that takes hours must leave one for new files.
         this.threads = Stream.generate(
                         () -> Thread.ofPlatform().name("index-merge").daemon().unstarted(this::run))
@@ -73,7 +75,8 @@ final class MergeThreads {
     private boolean step() {
         try {
             return System.nanoTime() - resumeNanos >= 0
-                    && merges.run((live, running) -> stopping ? Optional.empty() : MergePlan.next(live, running));
+                    && merges.run(
+                            (live, running) -> stopping ? Optional.empty() : MergePlan.next(live, running, fileBytes));
         } catch (UncheckedIOException e) {
             LOG.debug("Cannot merge the index's files now", e);
             merges.onFailure(e);

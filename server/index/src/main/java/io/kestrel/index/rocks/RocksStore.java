@@ -85,7 +85,7 @@ public final class RocksStore implements IndexStore {
         this.pendingReads = PendingReads.ofFilesIn(folder);
         this.settings = new RocksSettings(options);
         this.merges = new Merges(this, options);
-        this.mergers = new MergeThreads(this, merges, options.threads());
+        this.mergers = new MergeThreads(this, merges, options.threads(), options.fileBytes());
         settings.tell(merges);
         try {
             if (!readOnly) CheckedMark.dropIfOutdated(folder);

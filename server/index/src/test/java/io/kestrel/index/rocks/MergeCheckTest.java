@@ -142,7 +142,7 @@ class MergeCheckTest {
 
     private static void awaitMerges(RocksStore store) {
         try {
-            while (MergePlan.next(store.call(RocksDB::getLiveFilesMetaData), List.of())
+            while (MergePlan.next(store.call(RocksDB::getLiveFilesMetaData), List.of(), OPTIONS.fileBytes())
                             .isPresent()
                     || store.isMerging()) LockSupport.parkNanos(1_000_000);
         } catch (DamagedIndexException _) {
