@@ -36,7 +36,7 @@ refusing every restore and promotion would help. The adapted `runbook-restore-se
 
 [That was built](../paths/rules-always-stated/README.md), passed both tests and the script, and was taken out again. It stops every restore and promotion that follows
 the documents of `d09e3105`, in the middle of a disaster, also for clusters that never use rules and gain nothing. And an operator who then gives `--keep-rules`
-still serves without the lost first rule, so the wrong answer stays.
+still serves without the lost first rule, so the wrong answer stays. It has [since been put back](../stating-what-may-be-lost.md#rules), and both tests pass.
 
 Not taken:
 

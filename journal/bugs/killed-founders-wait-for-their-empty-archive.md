@@ -1,10 +1,11 @@
 # Founders that are killed wait for their own empty archive folder
 
-**Open.** Found by an independent check of interrupted commands. All three voters were killed just after the first took up the history. After a restart `init` says that the cluster is founded, and no
+Found by an independent check of interrupted commands. All three voters were killed just after the first took up the history. After a restart `init` says that the cluster is founded, and no
 voter gets ready until `mkdir FOLDER/.kestrel`, which the status names. Nothing is lost.
 
 **Cause,** by reading. The founders have no seal yet, and nothing has claimed the folder, so they cannot tell it from a share that is not mounted.
 
-**Not tried:** claiming the folder with the pledge. It changes the guard that keeps old disks from serving.
+**Fix.** A founder claims the folder before it pledges, and waits two seconds at most for a share that hangs. The claim came only a moment
+later before, so the guard against old disks is as it was. A node that merely starts on an empty disk claims nothing, since its share may not be mounted.
 
-**Test.** `lab/known-bugs/archive-killed-founders-wait-for-their-empty-folder.py` is expected to fail.
+**Test.** `FirstUploadTest.aFounderClaimsItsFolderBeforeTheHistoryBegins` was seen to fail.

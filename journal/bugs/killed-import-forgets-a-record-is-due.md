@@ -11,7 +11,7 @@ the log. That needs no `more`, so it also holds for other stores' sources. The b
 **Not taken.** Refusing every source that begins just after a killed run's last event. It is simpler, but it refuses a sound `--export --after` too.
 
 **Left.** A run knows nothing of lines that it has not written. If it is killed before it has written any of a file's first records, and that file is then left out, nothing shows it, as with a file that
-was never given. The guide now says to begin with the file that has the folder's last event.
+was never given. The guide now says to begin with the file that has the folder's last event. Such a run has [since been made to leave a note](../stating-what-may-be-lost.md#the-end-of-an-import).
 
 The note is in a file of its own, so one that an earlier build of this format left in `source-end` is not read.
 

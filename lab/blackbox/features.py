@@ -3,6 +3,7 @@ import math
 import os
 import pathlib
 import shutil
+import time
 from asyncio import sleep
 
 from checkout import TILL
@@ -106,6 +107,7 @@ async def E4(r):
         return (await small.status()).get("details", {}).get("localLog", {}).get("firstPosition", 0) > 1
     await until(r, "the small replica drops a segment", has_dropped, 120)
     r.phase("two replicas fall behind")
+    lost_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     await r.power_cut(behind, small)
     await r.healthy(calm=5)
     r.phase("the first region is lost")
@@ -114,7 +116,7 @@ async def E4(r):
     await r.power_cut(*r.voters)
     await r.kill(level)
     for node in new:
-        words = ["promote", "--data", node.data, "--old-voters-stopped", "--keep-rules", *["--archive", r.archive] * (node is small)]
+        words = ["promote", "--data", node.data, "--old-voters-stopped", "--lost-at", lost_at, "--keep-rules", *["--archive", r.archive] * (node is small)]
         await shell("timeout", "-s", "KILL", r.rand.uniform(0.4, 1.5), r.kestrel, *words)
         await r.command(*words, or_else="P194 promote fails")
     await r.power_cut(*new)

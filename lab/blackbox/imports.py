@@ -46,18 +46,18 @@ async def imported(r):
         if importer.returncode:
             r.facts["importsCut"] = r.facts.get("importsCut", 0) + 1
             await must_not_start(r, first, "an unfinished import")
-    await r.command("import", whole, "--expect", EVENTS, "--data", first.data, or_else="P77 the import does not resume")
+    await r.command("import", whole, "--expect", EVENTS, "--no-rules", "--data", first.data, or_else="P77 the import does not resume")
     await shell("cp", "-a", first.data, copy.data)
     await must_not_start(r, copy, "an unchecked copy")
     await r.command("import", "--check", "--data", copy.data, or_else="P77 a sound copy fails its check")
-    await r.command("import", short, "--data", late.data, or_else="P77 the import fails")
+    await r.command("import", short, "--expect", EVENTS - 30, "--no-rules", "--data", late.data, or_else="P77 the import fails")
     await r.power_cut(*r.voters)
     r.start(*r.voters)
     await listening(r, *r.voters)
     if not await r.command("init", via=first):
         r.broken("P78 init takes voters that differ", await r.states())
     await r.kill(*r.voters)
-    await r.command("import", whole, "--data", late.data, or_else="P77 the import does not go on")
+    await r.command("import", whole, "--expect", EVENTS, "--no-rules", "--data", late.data, or_else="P77 the import does not go on")
     await r.power_cut(*r.voters)
     for node in r.voters:
         await shell("cp", "-a", node.data, node.data + ".imported")

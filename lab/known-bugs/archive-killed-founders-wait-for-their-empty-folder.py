@@ -28,7 +28,7 @@ old.kill()
 os.mkdir(f"{ROOT}/archive")
 nodes = [Node(*([] if CONTROL else ["--archive", f"{ROOT}/archive"]), heap="256m") for _ in range(3)]
 for node in nodes:
-    require(kestrel("restore", f"{ROOT}/backup", "--data", node.data, "--parent-dead").returncode == 0, "no restore")
+    require(kestrel("restore", f"{ROOT}/backup", "--data", node.data, "--parent-dead", "--no-rules").returncode == 0, "no restore")
     node.voters = ",".join(f"{n.id}={n.peer}" for n in nodes)
     node.start()
 require(listening(*nodes), "no nodes")

@@ -37,7 +37,9 @@ def archived(node):
 
 
 def promote(node, *more):
-    return kestrel("promote", "--data", node.data, "--old-voters-stopped", *more)
+    rules = [] if any(str(word).endswith("-rules") for word in more) else ["--keep-rules"]
+    lost_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    return kestrel("promote", "--data", node.data, "--old-voters-stopped", "--lost-at", lost_at, *rules, *more)
 
 
 def said(process):

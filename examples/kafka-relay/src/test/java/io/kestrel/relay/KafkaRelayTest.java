@@ -165,7 +165,8 @@ class KafkaRelayTest {
                 "0",
                 "--nodes",
                 "1",
-                "--parent-dead");
+                "--parent-dead",
+                "--keep-rules");
         try (LocalCluster cluster = startOneNode("restored");
                 KestrelClient kestrel = clientOf(cluster)) {
             relayOneMoreSale(cluster, kestrel);

@@ -108,7 +108,7 @@ class ViewHistoryTest {
         awaitRows(running, up, sell("D"), "A1", "D2");
         backUp();
 
-        restore("--parent-dead");
+        restore("--parent-dead", "--keep-rules");
         Position last = sell("D", "A");
 
         awaitRows(running, up, last, "A1", "A4", "D2", "D3");
@@ -172,7 +172,7 @@ class ViewHistoryTest {
         poison.clear();
         List<String> histories = historiesIn(database);
 
-        restore("--parent-dead");
+        restore("--parent-dead", "--keep-rules");
         Position last = sell("D", "A");
 
         requireStopped(start(database), database, last, "Raise its version", "A1", "A3");

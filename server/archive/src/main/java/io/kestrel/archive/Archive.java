@@ -1,6 +1,7 @@
 package io.kestrel.archive;
 
 import io.kestrel.archive.store.ObjectStore;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.DamagedBlockException;
@@ -202,8 +203,21 @@ public final class Archive {
         return lineages.isEmpty() ? null : historiesIn(objects).lineageOf(lineages.getLast());
     }
 
-    /** @throws ArchiveException if {@link #lineage} cannot be read */
+    /**
+     * Whether a missing {@link #lineage} means that there is none. The releases that mark the entry format also mark what
+     * {@code histories/} must hold. Before them, a copy that lacks that folder looks like the archive of a first history.
+     */
+    public boolean namesItsAncestors() throws IOException {
+        return !lineages.isEmpty() || log.neededFormat() >= EntryFormat.EXTENDED_RECORDS;
+    }
+
+    /** @throws ArchiveException if {@link #lineage} cannot be read, or may have been lost */
     public void checkLineage() throws IOException {
+        if (!namesItsAncestors()) {
+            throw new ArchiveException(
+                    "The events are sound, but it has no histories/, and is too old to show whether it ever had. So a restored cluster would "
+                            + "have another id, and no reader would carry on. If the cluster still runs, let it write here once more.");
+        }
         if (!hasDamagedLineage()) return;
         throw new ArchiveException(
                 ("The events are sound, but histories/%s is damaged or missing, so a restored cluster would have another id. Leave it there, "

@@ -480,6 +480,7 @@ final class Bootstrap {
     private synchronized void pledge(
             UUID history, String leadersStartingPoint, long leadersFormat, String leadersParent) {
         requireEmpty();
+        new ImportMark(context.options().directory()).requireProvenEnd(context.id(), log.head());
         int format = context.network().versions().newestFormat();
         if (format != leadersFormat) {
             throw InvalidRequestException.malformed(
@@ -500,6 +501,7 @@ final class Bootstrap {
                     "%s was restored from %s, but the first voter from %s. Run the same restore on every voter."
                             .formatted(context.id(), parent(), leadersParent));
         }
+        Objects.requireNonNull(listener).archiveGate().beforeFounding();
         if (promoted) openingRules.pledge(history, opening);
         folder.saveIdentity(
                 new Identity(context.network().cluster(), context.id(), Stage.PLEDGED, history, voters(), false));

@@ -3,13 +3,14 @@ package io.kestrel.node;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
-import io.kestrel.log.SegmentLog;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.batch.RuleBatches;
 import io.kestrel.log.io.Disk;
+import io.kestrel.model.Ancestor.Cause;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,17 +86,24 @@ public final class BackupRestorer implements AutoCloseable {
      * @param parentDead the operator's word that it will never serve again
      */
     public ChainHead finish(UUID parent, @Nullable Lineage parents, boolean parentDead) {
-        SegmentLog log = filler.written();
-        ChainHead fork = Objects.requireNonNullElse(endOfBackup, log.head());
-        mark.finish(log, Fork.restoring(parent, fork, parentDead), parents);
-        return fork;
+        mark.finish(filler.written(), Fork.restoring(parent, end(), parentDead), parents);
+        return end();
+    }
+
+    /** The same for a copy that may have lost the list of its ancestors. No position of before counts in the new history. */
+    public ChainHead finishSharingNothingWith(UUID parent) {
+        mark.finish(filler.written(), new Fork(parent, Cause.RESTORE, false, LogPoint.START, end(), 0), null);
+        return end();
     }
 
     /** The same for batches whose history is not known. */
     public ChainHead finish() {
-        SegmentLog log = filler.written();
-        mark.finish(log);
-        return Objects.requireNonNullElse(endOfBackup, log.head());
+        mark.finish(filler.written());
+        return end();
+    }
+
+    private ChainHead end() {
+        return Objects.requireNonNullElse(endOfBackup, filler.written().head());
     }
 
     @Override

@@ -34,6 +34,8 @@ enum FileKind {
     CLOCK(Worth.NONE, "clock"),
     PLACED(Worth.NONE, "(log/)?placed(-.*)?|synced"),
 
+    /** Without it, a promotion asks. */
+    FOLLOWED_AT(Worth.NONE, "followed-at"),
     MOST_REPLICAS(Worth.NONE, "(most|known)-replicas"),
     SCRUB_PLACE(Worth.NONE, "scrub-place"),
 

@@ -83,6 +83,22 @@ class FirstUploadTest {
         }
     }
 
+    /** Founders that are killed have no seals yet, so only the claim lets them go on. */
+    @Test
+    void aFounderClaimsItsFolderBeforeTheHistoryBegins(@TempDir Path root) throws IOException {
+        Path place = Files.createDirectory(root.resolve("archive"));
+        var archive = new ArchiveOptions(new ArchiveLocation.Folder(place), Duration.ofHours(1), Duration.ofHours(1));
+        try (var nodes = new WholeNodes(root, config -> config.withArchive(archive))) {
+            nodes.start("n1");
+            assertThat(place).isEmptyDirectory();
+
+            assertThat(nodes.node("n1").administration().found()).failsWithin(ScriptedNode.PATIENCE);
+
+            assertThat(nodes.status("n1").history()).isNull();
+            await(() -> Files.isDirectory(place.resolve(".kestrel")));
+        }
+    }
+
     @Test
     void aNewClusterClaimsItsFolder(@TempDir Path root) throws IOException {
         Path place = Files.createDirectory(root.resolve("archive"));

@@ -18,11 +18,13 @@ import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.log.write.DataLossMarker;
 import io.kestrel.model.Event;
+import io.kestrel.node.tree.FollowedAt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -52,7 +54,7 @@ final class Specimens {
     }
 
     static boolean isOnlyAtTimes(FileKind kind) {
-        return OF_ANY_NODE.contains(kind) || OF_A_VOTER.contains(kind);
+        return OF_ANY_NODE.contains(kind) || OF_A_VOTER.contains(kind) || kind == FileKind.FOLLOWED_AT;
     }
 
     /** The folder's file of that kind, which is put there if need be. */
@@ -120,6 +122,7 @@ final class Specimens {
                         .write(note.putLong(0).put(records).array());
             }
             case LOST -> new DataLossMarker(log).write(7);
+            case FOLLOWED_AT -> new FollowedAt(workshop).write(Instant.EPOCH);
             case SCRUB_PLACE ->
                 Files.write(
                         workshop.resolve("scrub-place"),

@@ -1,12 +1,13 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.model.Ancestor;
+import io.kestrel.model.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,10 @@ class ArchivedLineageTest extends ArchiveFixture {
             spoil(list, (int) Files.size(list) - 5);
             assertThat(check(place).endedWith(ExitCode.FAILED).err()).contains("histories/");
             String target = dir.resolve("from-" + place.getFileName()).toString();
-            assertThat(CommandRun.of("restore", place.toString(), "--data", target, "--parent-dead")
+            // Of a copy, since a restore of the archive itself would end this cluster.
+            Path copy = dir.resolve("copy-of-" + place.getFileName());
+            Folders.copy(place, copy);
+            assertThat(CommandRun.of("restore", copy.toString(), "--data", target, "--parent-dead", "--keep-rules")
                             .endedWith(ExitCode.FAILED)
                             .err())
                     .contains("another id");
@@ -68,7 +72,7 @@ class ArchivedLineageTest extends ArchiveFixture {
 
         assertThat(check(backup).endedWith(ExitCode.FAILED).err()).contains("histories/");
         String target = dir.resolve("third").toString();
-        assertThat(CommandRun.of("restore", backup.toString(), "--data", target, "--parent-dead")
+        assertThat(CommandRun.of("restore", backup.toString(), "--data", target, "--parent-dead", "--keep-rules")
                         .endedWith(ExitCode.FAILED)
                         .err())
                 .contains("another id");
@@ -79,16 +83,24 @@ class ArchivedLineageTest extends ArchiveFixture {
 
     /** Without its marks, a backup is as d09e3105 wrote it. */
     @Test
-    void aCopyThatLacksItAndWasNeverMarked() throws IOException {
+    void oneThatIsTooOldToShowThatSharesNothingWithItsRestore() throws IOException {
         startASecondHistory();
         Path backup = dir.resolve("backup");
         kestrel("backup", backup.toString()).succeeded();
         Folders.delete(filesIn(backup, "/histories").getFirst());
         Folders.delete(filesIn(backup, "/ends/-histories").getFirst());
+        for (Path mark : filesIn(backup, "-entry-format-")) Files.delete(mark);
+        cluster.killAll();
 
-        assumeFalse(
-                check(backup).exitCode() == ExitCode.OK,
-                "expected failure: a copy of the previous release's backup passes without histories/");
+        assertThat(check(backup).endedWith(ExitCode.FAILED).err()).contains("events are sound", "no histories/");
+        restore(backup.toString(), "third", "--nodes", "1", "--parent-dead", "--keep-rules");
+
+        start(ClusterOptions.in(dir.resolve("third")).light());
+        assertThat(logOfEveryNode()).hasSize(1);
+        assertThat(cluster.leader().awaitReady().ancestors()).singleElement().satisfies(parent -> {
+            assertThat(parent.sharedThrough()).isEqualTo(Position.START);
+            assertThat(parent.followers()).isEqualTo(Ancestor.Followers.NOBODY);
+        });
     }
 
     private LocalNode startASecondHistory() {
@@ -97,7 +109,7 @@ class ArchivedLineageTest extends ArchiveFixture {
         String first = dir.resolve("first").toString();
         kestrel("backup", first).succeeded();
         cluster.killAll();
-        restore(first, "second", "--nodes", "1", "--parent-dead");
+        restore(first, "second", "--nodes", "1", "--parent-dead", "--keep-rules");
         start(archivingTo(
                 archiveFolder().toString(),
                 ClusterOptions.in(dir.resolve("second")).light()));

@@ -158,7 +158,8 @@ class BarePositionTest extends RealProcessTest {
                         "1",
                         "--base-port",
                         "0",
-                        "--parent-dead")
+                        "--parent-dead",
+                        "--keep-rules")
                 .succeeded();
         start(ClusterOptions.in(restored).light());
         return lost;

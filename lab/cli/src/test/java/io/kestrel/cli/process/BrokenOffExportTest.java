@@ -1,7 +1,6 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.model.Rule;
@@ -72,7 +71,7 @@ class BrokenOffExportTest extends RealProcessTest {
         importing(lines.subList(2, lines.size())).succeeded();
     }
 
-    /** Expected to fail: what is left is a whole source, as another store's exporter would write it. */
+    /** What is left is a whole source, as another store's exporter would write it. */
     @Test
     void oneOfThePreviousRelease() throws IOException {
         List<String> lines = List.of("""
@@ -80,13 +79,11 @@ class BrokenOffExportTest extends RealProcessTest {
                 """, """
                 {"position":2,"timestamp":"2024-05-17T09:30:00.251Z","type":"SeatSold","tags":["seat:A2"],"key":"b"}\
                 """);
-        int withNoCount = importing(lines.subList(0, 1)).exitCode();
+        assertThat(importing(lines.subList(0, 1)).succeeded().out()).contains("no cluster is founded on it");
 
         importing(lines.subList(0, 1), "--expect", "2").endedWith(ExitCode.FAILED);
-        importing(lines, "--expect", "2").succeeded();
-        assumeFalse(
-                withNoCount == ExitCode.OK,
-                "expected failure: an export of the previous release that broke off passes without --expect");
+        assertThat(importing(lines, "--expect", "2", "--no-rules").succeeded().out())
+                .contains("kestrel init");
     }
 
     private void assertThatOnlyTheWholeImports(List<String> lines) throws IOException {

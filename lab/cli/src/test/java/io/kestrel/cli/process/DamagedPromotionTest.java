@@ -144,7 +144,15 @@ class DamagedPromotionTest extends PromotionFixture {
         voter.wipe();
         String first = Files.move(archiveFolder(), dir.resolve("old-archive")).toString();
         String second = archiveFolder().toString();
-        CommandRun.of("restore", first, "--data", voter.dataDir().toString(), "--through", "1", "--parent-dead")
+        CommandRun.of(
+                        "restore",
+                        first,
+                        "--data",
+                        voter.dataDir().toString(),
+                        "--through",
+                        "1",
+                        "--parent-dead",
+                        "--keep-rules")
                 .succeeded();
         voter.start();
         voter.await(

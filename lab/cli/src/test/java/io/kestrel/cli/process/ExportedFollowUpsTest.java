@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,7 @@ class ExportedFollowUpsTest extends RealProcessTest {
     /** As d09e3105 printed it, but in a year that no clock puts into the future. */
     @Test
     void anExportOfEntryFormat4ImportsWithItsRules() {
-        foundOn(Path.of("src/test/resources/earlier-releases/d09e3105.jsonl"));
+        foundOn(List.of("--expect=4", "--keep-rules"), Path.of("src/test/resources/earlier-releases/d09e3105.jsonl"));
 
         await("both ends", () -> kestrel("status").out().contains("0 pending, 1 committed, 0 dropped, 1 declined"));
         assertThat(logOfEveryNode()).hasSize(4);
@@ -123,15 +124,21 @@ class ExportedFollowUpsTest extends RealProcessTest {
     }
 
     private void foundOn(Path... sources) {
+        foundOn(List.of(), sources);
+    }
+
+    private void foundOn(List<String> options, Path... sources) {
         cluster = closedAfterwards(LocalCluster.prepare(
                 ClusterOptions.in(dir.resolve("imported")).nodes(1).light()));
-        for (Path source : sources)
-            CommandRun.of(
-                            "import",
-                            source.toString(),
-                            "--data",
-                            cluster.node("n1").dataDir().toString())
-                    .succeeded();
+        for (Path source : sources) {
+            List<String> words = new ArrayList<>(List.of(
+                    "import",
+                    source.toString(),
+                    "--data",
+                    cluster.node("n1").dataDir().toString()));
+            words.addAll(options);
+            CommandRun.of(words.toArray(String[]::new)).succeeded();
+        }
         cluster.startAll();
         cluster.node("n1").await("an answer", _ -> true);
         kestrel("init").succeeded();

@@ -43,7 +43,17 @@ class GrowthTest extends RealProcessTest {
         Path oldFolder = cluster.node("n1").dataDir();
 
         Path grown = dir.resolve("grown");
-        CommandRun.of("restore", backup, "--parent-dead", "--dir", grown.toString(), "--nodes", "3", "--base-port", "0")
+        CommandRun.of(
+                        "restore",
+                        backup,
+                        "--parent-dead",
+                        "--keep-rules",
+                        "--dir",
+                        grown.toString(),
+                        "--nodes",
+                        "3",
+                        "--base-port",
+                        "0")
                 .succeeded();
         // Another name would refuse the old folder by itself.
         Path file = grown.resolve("cluster.json");

@@ -168,7 +168,9 @@ class HelmPodsTest extends RealProcessTest {
         for (Pod pod : kubelet.pods()) pod.delete();
         Folders.delete(dir.resolve("pods/" + VOTER + "-0"));
         Pod idle = kubelet.schedule(Chart.with(values + ",voters.count=1,idle=true"), VOTER, 0, address(0), "");
-        idle.exec(dir, "kestrel restore '" + bucket.location() + "' --data /var/lib/kestrel/data --parent-dead");
+        idle.exec(
+                dir,
+                "kestrel restore '" + bucket.location() + "' --data /var/lib/kestrel/data --parent-dead --keep-rules");
         idle.delete();
         found(kubelet.schedule(Chart.with(values + ",voters.count=1"), VOTER, 0, address(1), ""));
         assertEveryPodHasTheSalesAndNoOthers();

@@ -301,7 +301,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             reaches(running, 1);
         }
 
-        try (LocalCluster restored = restore(backup, address, "restored", "--parent-dead")) {
+        try (LocalCluster restored = restore(backup, address, "restored", "--parent-dead", "--keep-rules")) {
             late = clientOf(parent + "@" + address);
             late.append(sale()).expect("committed").has("last", 2);
             reaches(running, 1, 2);

@@ -51,13 +51,14 @@ class ImportTest extends RealProcessTest {
         requireRefusalOf(cluster.node("n2"), "has not been checked");
         for (LocalNode other : cluster.allBut(n1)) terminal.run(on(other, guide.take("kestrel import --check")));
         Files.writeString(dir.resolve("last.jsonl"), OldStore.lines(99_001, 101_000));
+        Files.writeString(dir.resolve("rules.jsonl"), guide.block("{\"name\":"));
         String lastRun = guide.take("kestrel import last").replaceAll("--expect \\d+", "--expect 101000");
         for (LocalNode node : cluster.nodes()) terminal.run(on(node, lastRun));
         startAndInit().succeeded();
         cluster.awaitReady();
 
         for (LocalNode node : cluster.nodes()) requireStartedWithoutReplay(node);
-        requireOldHistoryHolds(guide, 101_000);
+        requireOldHistoryHolds(101_000);
 
         cluster.killAllAndLoseSeals();
         assertThat(terminal.start(on(n1, lastRun))
@@ -76,7 +77,7 @@ class ImportTest extends RealProcessTest {
         Terminal terminal = closedAfterwards(new Terminal(dir));
         terminal.export("_JAVA_OPTIONS", "-Xmx64m");
         Files.writeString(dir.resolve("history"), OldStore.lines(1, 160_000));
-        terminal.run("kestrel import history --dir cluster --base-port 0");
+        terminal.run("kestrel import history --dir cluster --base-port 0 --expect 160000 --no-rules");
         start(options(3).customise(spec -> spec.plusArguments("--segment-mib", "1", "--index-memory-mib", "8")));
         LocalNode emptied = cluster.followers().getFirst();
 
@@ -120,8 +121,8 @@ class ImportTest extends RealProcessTest {
         cluster = closedAfterwards(LocalCluster.prepare(options(3)));
         LocalNode n1 = cluster.node("n1");
         Path whole = Files.writeString(dir.resolve("whole"), OldStore.lines(1, 1000));
-        importInto(n1, Files.writeString(dir.resolve("part"), OldStore.lines(1, 900)));
-        for (LocalNode other : cluster.allBut(n1)) importInto(other, whole);
+        importInto(n1, Files.writeString(dir.resolve("part"), OldStore.lines(1, 900)), 900);
+        for (LocalNode other : cluster.allBut(n1)) importInto(other, whole, 1000);
 
         assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("900 events", "import the same events");
         assertThat(n1.dataDir().resolve("identity")).as("its pledge").exists();
@@ -134,11 +135,31 @@ class ImportTest extends RealProcessTest {
                         .err())
                 .contains("in use");
         n1.stop();
-        assertThat(importInto(n1, whole).err()).doesNotContain("made again");
+        assertThat(importInto(n1, whole, 1000).err()).doesNotContain("made again");
 
         startAndInit().succeeded();
         cluster.awaitReady();
         assertThat(logOfEveryNode()).hasSize(1000);
+    }
+
+    @Test
+    void initRefusesASourceThatNothingShowsToHaveEnded() throws IOException {
+        cluster = closedAfterwards(LocalCluster.prepare(options(1)));
+        LocalNode n1 = cluster.node("n1");
+        String broken =
+                Files.writeString(dir.resolve("broken"), OldStore.lines(1, 4)).toString();
+        assertThat(CommandRun.of("import", broken, "--data", n1.dataDir().toString())
+                        .succeeded()
+                        .out())
+                .contains("--expect");
+
+        assertThat(startAndInit().endedWith(ExitCode.INVALID).err()).contains("n1", "--expect", "--no-rules");
+
+        n1.stop();
+        importInto(n1, Files.writeString(dir.resolve("whole"), OldStore.lines(1, 10)), 10);
+        startAndInit().succeeded();
+        cluster.awaitReady();
+        assertThat(logOfEveryNode()).hasSize(10);
     }
 
     @Test
@@ -204,7 +225,7 @@ class ImportTest extends RealProcessTest {
     void eventsWithNoKeyAreServedAndCheckedLikeAnyOthers() throws IOException {
         String keyless = OldStore.lines(1, 1000).replaceAll(",\"key\":.*}", "}");
         cluster = closedAfterwards(LocalCluster.prepare(options(1)));
-        importInto(cluster.node("n1"), Files.writeString(dir.resolve("keyless"), keyless));
+        importInto(cluster.node("n1"), Files.writeString(dir.resolve("keyless"), keyless), 1000);
         startAndInit().succeeded();
         cluster.awaitReady();
 
@@ -220,10 +241,8 @@ class ImportTest extends RealProcessTest {
         kestrel("verify").succeeded();
     }
 
-    private void requireOldHistoryHolds(Guide guide, long head) {
+    private void requireOldHistoryHolds(long head) {
         KestrelClient client = client();
-        kestrel(guide.take("kestrel rule set").substring("kestrel ".length()).split(" "))
-                .succeeded();
         kestrel("verify").succeeded();
         // The first append, one that the killed run took, one of the second run, and the very last.
         for (long order : List.of(1L, 5000L, 49_000L, head / 2)) {
@@ -260,9 +279,14 @@ class ImportTest extends RealProcessTest {
         assertThat(process.exitValue()).isEqualTo(ExitCode.FAILED);
     }
 
-    private static CommandRun importInto(LocalNode node, Path source) {
+    private static CommandRun importInto(LocalNode node, Path source, int events) {
         return CommandRun.of(
-                        "import", source.toString(), "--data", node.dataDir().toString())
+                        "import",
+                        source.toString(),
+                        "--data",
+                        node.dataDir().toString(),
+                        "--expect=" + events,
+                        "--no-rules")
                 .succeeded();
     }
 

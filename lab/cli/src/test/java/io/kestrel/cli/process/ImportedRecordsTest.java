@@ -95,6 +95,40 @@ class ImportedRecordsTest {
     }
 
     @Test
+    void onlyTheLastRunCanShowThatTheSourceHasEnded() throws IOException {
+        String marked = event(1).replace("}", ",'moreEvents':false}");
+
+        assertThat(ends(marked)).isTrue();
+        assertThat(ends(marked + event(2))).isFalse();
+        assertThat(ends(event(2), "--expect", "2")).isFalse();
+        assertThat(ends(event(2), "--no-rules")).isFalse();
+        assertThat(ends(event(2), "--expect", "2", "--keep-rules")).isTrue();
+        assertThat(ends(event(2))).isFalse();
+    }
+
+    @Test
+    void statedRulesReplaceTheSourcesAndTheRunCanBeRepeated() throws IOException {
+        String rules = Files.writeString(dir.resolve("rules"), (FANS + "\n" + SEATS).replace('\'', '"'))
+                .toString();
+
+        JsonNode first = run(event(1) + SET, "--rules", rules).succeeded().json();
+
+        assertThat(first.get("rules").asInt()).isEqualTo(2);
+        assertThat(run(event(1) + SET, "--rules", rules).succeeded().json().get("hash"))
+                .isEqualTo(first.get("hash"));
+        assertThat(run(event(1) + SET, "--no-rules")
+                        .succeeded()
+                        .json()
+                        .get("rules")
+                        .asInt())
+                .isZero();
+    }
+
+    private boolean ends(String lines, String... options) throws IOException {
+        return run(lines, options).succeeded().json().get("ended").asBoolean();
+    }
+
+    @Test
     void anOverlapIsCompared() throws IOException {
         imported(event(1) + SET + event(2));
 

@@ -329,7 +329,7 @@ class NewHistoryTest extends RealProcessTest {
 
         CommandRun.of(Stream.concat(
                                 Stream.of("restore", backup, "--dir", restored.toString(), "--base-port", "0"),
-                                parentDead ? Stream.of("--parent-dead") : Stream.empty())
+                                parentDead ? Stream.of("--parent-dead", "--keep-rules") : Stream.empty())
                         .toArray(String[]::new))
                 .succeeded();
         cluster =

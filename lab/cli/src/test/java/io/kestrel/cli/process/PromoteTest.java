@@ -269,7 +269,8 @@ class PromoteTest extends PromotionFixture {
 
         Terminal terminal = closedAfterwards(new Terminal(dir));
         for (String sign : List.of("log/promotion-draft", "restored", "restore-id")) {
-            Process run = terminal.start("kestrel promote --data next/n1 --archive archive " + STOPPED)
+            Process run = terminal.start("kestrel promote --data next/n1 --archive archive --keep-rules "
+                            + LOST_LONG_AGO + " " + STOPPED)
                     .process();
             while (run.isAlive() && !Files.exists(data.resolve(sign))) LockSupport.parkNanos(200_000);
             Processes.kill(run);

@@ -35,7 +35,7 @@ class PromotedRulesTest extends PromotionFixture {
         promote(move(cluster.node("r3"), next.node("n2")), STOPPED, "--rules", file)
                 .succeeded();
         Folders.copy(next.node("n2").dataDir(), forgotten.dataDir());
-        assertThat(promote(forgotten.dataDir(), STOPPED)
+        assertThat(promoteWithOnly(forgotten.dataDir(), STOPPED)
                         .endedWith(ExitCode.INVALID)
                         .err())
                 .contains("--rules");

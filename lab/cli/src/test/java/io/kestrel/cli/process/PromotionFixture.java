@@ -12,12 +12,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The steps of a promotion, on the folders of real read replicas. */
 abstract class PromotionFixture extends ArchiveFixture {
     static final String STOPPED = "--old-voters-stopped";
+    static final String LOST_LONG_AGO = "--lost-at=" + Instant.EPOCH;
 
     void stopCurrent(LocalNode replica) {
         replica.awaitReady();
@@ -62,7 +65,15 @@ abstract class PromotionFixture extends ArchiveFixture {
                         .toArray(String[]::new));
     }
 
+    /** With the rules that survived, and however old the replica is, unless the options say otherwise. */
     static CommandRun promote(Path data, String... options) {
+        List<String> all = new ArrayList<>(List.of(options));
+        if (all.stream().noneMatch(option -> option.endsWith("-rules"))) all.add("--keep-rules");
+        if (!all.contains("--lost-at")) all.add(LOST_LONG_AGO);
+        return promoteWithOnly(data, all.toArray(String[]::new));
+    }
+
+    static CommandRun promoteWithOnly(Path data, String... options) {
         return CommandRun.of(Stream.concat(Stream.of("promote", "--data", data.toString()), Stream.of(options))
                 .toArray(String[]::new));
     }

@@ -17,10 +17,10 @@ import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
 import io.kestrel.model.Rule;
+import io.kestrel.node.tree.FollowedAt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -50,17 +50,19 @@ class RestoreDefaultsTest extends PromotionFixture {
     }
 
     @Test
-    void aFirstRuleThatIsNewerThanTheBackup() {
+    void alsoIfItsFirstRuleIsNewerThanTheBackup() throws IOException {
         start(1);
         committed(client().append(sale("A1", "ada")));
         kestrel("backup", backup()).succeeded();
         client().admin().setRule(ONE_A_SEAT);
+        String rules = savedRules();
         cluster.killAll();
 
-        restoring("--parent-dead").succeeded();
+        assertThat(restoring("--parent-dead").endedWith(ExitCode.INVALID).err()).contains("--rules", "--no-rules");
+        restoring("--parent-dead", "--rules", rules).succeeded();
 
         start(ClusterOptions.in(dir.resolve("restored")).light());
-        assumeFalse(sellsTheSeatAgain(), "expected failure: a restore from before the first rule serves without it");
+        assertThat(sellsTheSeatAgain()).isFalse();
     }
 
     @ParameterizedTest
@@ -76,9 +78,12 @@ class RestoreDefaultsTest extends PromotionFixture {
         LocalCluster next = newRegion(1);
         Path data = move(cluster.node("r2"), next.node("n1"));
 
-        CommandRun refused = onlyTheArchiveHasARule ? withArchive(data, "--through", "1") : promote(data, STOPPED);
+        String archive = archiveFolder().toString();
+        CommandRun refused = onlyTheArchiveHasARule
+                ? promoteWithOnly(data, STOPPED, "--archive", archive, "--through", "1")
+                : promoteWithOnly(data, STOPPED);
         assertThat(refused.endedWith(ExitCode.INVALID).err()).contains("--rules", "--keep-rules");
-        withArchive(data).endedWith(ExitCode.INVALID);
+        promoteWithOnly(data, STOPPED, "--archive", archive).endedWith(ExitCode.INVALID);
         assertThat(data.resolve("restored")).doesNotExist();
         withArchive(data, "--keep-rules").succeeded();
 
@@ -87,18 +92,22 @@ class RestoreDefaultsTest extends PromotionFixture {
     }
 
     @Test
-    void aFirstRuleThatReachedNoPromotedReplica() throws IOException {
+    void alsoIfItsFirstRuleReachedNoReplica() throws IOException {
         start(options(1).replicas(1));
         committed(client().append(sale("A1", "ada")));
         stopCurrent(cluster.node("r2"));
         client().admin().setRule(ONE_A_SEAT);
+        String rules = savedRules();
         cluster.killAll();
         LocalCluster next = newRegion(1);
+        Path data = move(cluster.node("r2"), next.node("n1"));
 
-        promote(move(cluster.node("r2"), next.node("n1")), STOPPED).succeeded();
+        assertThat(promoteWithOnly(data, STOPPED).endedWith(ExitCode.INVALID).err())
+                .contains("--rules", "--no-rules");
+        promote(data, STOPPED, "--rules", rules).succeeded();
 
         found(next);
-        assumeFalse(sellsTheSeatAgain(), "expected failure: a promotion from before the first rule serves without it");
+        assertThat(sellsTheSeatAgain()).isFalse();
     }
 
     @Test
@@ -109,43 +118,61 @@ class RestoreDefaultsTest extends PromotionFixture {
         loseTheRegion();
         Path replica = cluster.node("r2").dataDir();
         Folders.copy(replica, dir.resolve("before"));
-        Folders.copy(replica, dir.resolve("alone"));
 
         restore(archiveFolder().toString(), "rehearsal", "--nodes", "1", "--through", "1");
         withArchive(dir.resolve("before")).succeeded();
-        restore(archiveFolder().toString(), "real", "--nodes", "1", "--through", "1", "--parent-dead");
+        restore(archiveFolder().toString(), "real", "--nodes", "1", "--through", "1", "--parent-dead", "--keep-rules");
 
         assertThat(withArchive(replica).endedWith(ExitCode.FAILED).err()).contains("had given up");
         withArchive(replica, "--revive").succeeded();
-        assumeFalse(
-                promote(dir.resolve("alone"), STOPPED).exitCode() == ExitCode.OK,
-                "expected failure: with no archive, a replica that missed a restore within a day is promoted");
     }
 
+    /** It may have missed a restore, of which no archive need know. */
     @Test
-    void norIsOneThatHasLongFollowedNobodyPromotedUnasked() throws IOException {
+    void norIsOneThatFellSilentBeforeTheLossPromotedUnasked() throws IOException {
         start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
         committed(client().append(sale("A1", "ada")));
         LocalNode replica = cluster.node("r2");
-        Path record = replica.dataDir().resolve("replica");
-        var longAgo = FileTime.from(Instant.now().minus(Duration.ofDays(2)));
-        stopCurrent(replica);
-        Files.setLastModifiedTime(record, longAgo);
-        replica.start();
-        await("it to note that it follows", () -> record.toFile().lastModified() > longAgo.toMillis());
+        await("it to note that it follows", () -> new FollowedAt(replica.dataDir()).read() != null);
         loseTheRegion();
-        for (String copy : List.of("current", "stale", "caught-up")) Folders.copy(replica.dataDir(), dir.resolve(copy));
-        Files.setLastModifiedTime(dir.resolve("stale/replica"), longAgo);
-        Files.setLastModifiedTime(dir.resolve("caught-up/replica"), longAgo);
+        for (String copy : List.of("idle", "silent")) Folders.copy(replica.dataDir(), dir.resolve(copy));
+        Path silent = dir.resolve("silent");
+        Instant loss = Instant.now().plus(Duration.ofMinutes(2));
+        new FollowedAt(dir.resolve("idle")).write(loss.minusSeconds(50));
 
-        assertThat(promote(dir.resolve("stale"), STOPPED, "--no-rules")
+        assertThat(promoteWithOnly(silent, STOPPED, "--no-rules")
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("--lost-at");
+        assertThat(promote(silent, STOPPED, "--lost-at", loss.toString())
                         .endedWith(ExitCode.FAILED)
                         .err())
                 .contains("last followed", "--revive");
-        assertThat(dir.resolve("stale/restored")).doesNotExist();
-        promote(dir.resolve("stale"), STOPPED, "--no-rules", "--revive").succeeded();
-        promote(dir.resolve("current"), STOPPED, "--no-rules").succeeded();
-        withArchive(dir.resolve("caught-up"), "--no-rules").succeeded();
+        withArchive(silent, "--lost-at", loss.toString()).endedWith(ExitCode.FAILED);
+        assertThat(silent.resolve("restored")).doesNotExist();
+
+        promote(silent, STOPPED, "--lost-at", loss.toString(), "--revive").succeeded();
+        promote(dir.resolve("idle"), STOPPED, "--lost-at", loss.toString()).succeeded();
+    }
+
+    @Test
+    void unlessItsLogOrTheArchiveReachesThatTime() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
+        committed(client().append(sale("A1", "ada")));
+        LocalNode replica = cluster.node("r2");
+        stopCurrent(replica);
+        Path behind = dir.resolve("behind");
+        Folders.copy(replica.dataDir(), behind);
+        replica.start();
+        replica.awaitReady();
+        committed(client().append(sale("A2", "ada")));
+        String loss = loseTheRegion().getLast().timestamp().plusSeconds(60).toString();
+        for (Path data : List.of(behind, replica.dataDir())) Files.deleteIfExists(data.resolve("followed-at"));
+
+        promote(behind, STOPPED, "--lost-at", loss).endedWith(ExitCode.FAILED);
+
+        withArchive(behind, "--lost-at", loss).succeeded();
+        promote(replica.dataDir(), STOPPED, "--lost-at", loss).succeeded();
     }
 
     @ParameterizedTest
@@ -255,6 +282,11 @@ class RestoreDefaultsTest extends PromotionFixture {
     private void byThePreviousRelease(String place, String folder) throws IOException {
         PreviousRelease.findOrBuild()
                 .kestrel("restore", place, "--data", dir.resolve(folder).toString());
+    }
+
+    private String savedRules() throws IOException {
+        String listed = kestrel("rule", "list", "--json").succeeded().out();
+        return Files.writeString(dir.resolve("rules.jsonl"), listed).toString();
     }
 
     private boolean sellsTheSeatAgain() {

@@ -23,6 +23,7 @@ import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +57,12 @@ class SecondRegionGuideTest extends RealProcessTest {
         List<Job> replicas = startThree("r", guide.block("id "));
         replicas.forEach(replica -> replica.awaitSaying(READY));
 
+        Instant lostAt = Instant.now();
         long replicated = sellUntilTheRegionIsLost(voters, replicas);
 
+        String promotion = guide.take("kestrel promote --data").replaceFirst("--lost-at \\S+", "--lost-at " + lostAt);
         replicas.forEach(Job::stop);
-        for (String id : List.of("r1", "r2", "r3")) terminal.run(onMachine(id, guide.take("kestrel promote --data")));
+        for (String id : List.of("r1", "r2", "r3")) terminal.run(onMachine(id, promotion));
         terminal.run(guide.take("kestrel certs --cluster tickets --voter"));
         Folders.copy(dir.resolve("secrets"), dir.resolve("etc/kestrel"));
         String kept = guide.block("id ").replaceAll("(?m)^ *(replica-of|archive) .*\n", "");

@@ -32,6 +32,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -96,13 +97,15 @@ record RegionLoss(
         next.save();
         for (LocalNode voter : next.nodes()) {
             Folders.copy(copyOf((voter.spec().number() - 1) % sources().size()), voter.dataDir());
-            // The faulty network's proxies go on listening for the dead.
+            // The faulty network's proxies go on listening for the dead, and it may have cut a replica off for any
+            // time.
             List<String> words = new ArrayList<>(List.of(
                     "promote",
                     "--data",
                     voter.dataDir().toString(),
                     "--old-voters-stopped",
                     "--addresses-reused",
+                    "--lost-at=" + Instant.EPOCH,
                     "--keep-rules"));
             if (archive != null) words.addAll(List.of("--archive", archive));
             var said = new StringWriter();

@@ -9,19 +9,21 @@ import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.importing.RulesChoice;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.promotion.Promotion;
-import io.kestrel.node.tree.ReplicaRecord;
+import io.kestrel.node.tree.FollowedAt;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
@@ -40,14 +42,15 @@ import picocli.CommandLine.Option;
         },
         footer = """
         Example:
-          kestrel promote --data /var/lib/kestrel --archive s3://acme/tickets --old-voters-stopped
+          kestrel promote --data /var/lib/kestrel --archive s3://acme/tickets --old-voters-stopped \\
+              --lost-at 2027-01-05T09:30:00Z --rules rules.jsonl
               on every replica that is to vote; then start them with --voters, and run 'kestrel init' once""")
 @SuppressWarnings("NullAway.Init")
 public final class PromoteCommand implements Runnable {
     private static final int CONNECT_MILLIS = 2_000;
 
-    /** Longer than it takes to decide on a promotion once a region is lost. */
-    private static final Duration LONGEST_SILENCE = Duration.ofDays(1);
+    /** Allows for a rounded time, and for a replica that notes only now and then that it follows. */
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "The read replica's data folder.")
     Path data;
@@ -65,6 +68,14 @@ public final class PromoteCommand implements Runnable {
     boolean oldVotersStopped;
 
     @Option(
+            names = "--lost-at",
+            paramLabel = "TIME",
+            description =
+                    "When the cluster last served, as in 2027-01-05T09:30:00Z. A replica that fell silent earlier is refused.")
+    @Nullable
+    OffsetDateTime lostAt;
+
+    @Option(
             names = "--rehearsal",
             description = "Or leave the old cluster running. No client or reader of it will follow the new one.")
     boolean rehearsal;
@@ -77,7 +88,7 @@ public final class PromoteCommand implements Runnable {
     @Option(
             names = "--revive",
             description =
-                    "Go on though the old voters had given up this replica's history, or it has not heard from them for a day.")
+                    "Go on though the old voters had given up this replica's history, or it fell silent before --lost-at.")
     boolean revive;
 
     @Option(
@@ -108,15 +119,15 @@ public final class PromoteCommand implements Runnable {
         try (Promotion promotion = Promotion.of(data)) {
             if (!rehearsal) requireStopped(promotion.replica().voters());
             if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
-            if (mayLoseRules()) promotion.showEveryBatchTo(RulesChoice::requireNoRuleIn);
+            if (!rehearsal) rulesChoice.requireMade();
             try (ObjectStore store = archive == null ? null : archive.open()) {
                 Archive source = store == null ? null : archiveIn(store);
                 if (!rehearsal && !revive && source != null && source.isReplaced()) throw givenUp();
-                if (!rehearsal && !revive) requireRecentNews(source);
-                if (source != null)
-                    job.begin(
-                            "checking the log, and fetching",
-                            source.log().end().lastListed().chain().position());
+                ChainHead archived = source == null
+                        ? ChainHead.EMPTY
+                        : source.log().end().lastListed().chain();
+                if (!rehearsal && !revive) promotion.goOnOnlyIf(own -> requireRecentNews(own, archived));
+                if (source != null) job.begin("checking the log, and fetching", archived.position());
                 Promotion.Outcome outcome = promotion.run(
                         source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, rules, job::reached);
                 if (source != null && archive != null && !rehearsal)
@@ -133,10 +144,6 @@ public final class PromoteCommand implements Runnable {
         }
     }
 
-    private boolean mayLoseRules() {
-        return !rehearsal && !rulesChoice.isMade();
-    }
-
     private CommandFailure givenUp() {
         return new CommandFailure(
                 ExitCode.FAILED,
@@ -145,18 +152,26 @@ public final class PromoteCommand implements Runnable {
                         + "Nothing was changed. Use 'kestrel restore' on the cluster's newest archive. To go back to this history on purpose, add --revive.");
     }
 
-    /** A replica that was down or cut off cannot know of a restore, and an archive knows only of one that read it. */
-    private void requireRecentNews(@Nullable Archive source) throws IOException {
-        Instant limit = Instant.now().minus(LONGEST_SILENCE);
-        Instant followed = ReplicaRecord.lastFollowedIn(data);
-        if (followed.isAfter(limit)
-                || (source != null && source.log().end().lastListed().chain().timestampMillis() > limit.toEpochMilli()))
-            return;
+    /** A replica that was down or cut off cannot know what it has missed, even a restore. The operator knows when the cluster ended. */
+    private void requireRecentNews(ChainHead own, ChainHead archived) {
+        if (lostAt == null) {
+            throw CommandFailure.invalid(
+                    "A replica cannot know how much it has missed. Nothing was changed. Add --lost-at with the time at which the cluster "
+                            + "last served, as in 2027-01-05T09:30:00Z.");
+        }
+        Instant limit = lostAt.toInstant().minus(LONGEST_SILENCE);
+        Instant followed = new FollowedAt(data).read();
+        if (followed != null && !followed.isBefore(limit)) return;
+        if (Math.max(own.timestampMillis(), archived.timestampMillis()) >= limit.toEpochMilli()) return;
+        String silence = followed == null
+                ? "does not say when it last followed its cluster"
+                : "last followed its cluster at " + followed.truncatedTo(ChronoUnit.SECONDS);
         throw new CommandFailure(
                 ExitCode.FAILED,
-                ("%s last followed its cluster at about %s, and would not know of a restore or a promotion since. Nothing was changed. "
-                                + "If there was one, use 'kestrel restore' on the cluster's newest archive. If there was none, add --revive.")
-                        .formatted(data, followed.truncatedTo(ChronoUnit.MINUTES)));
+                ("%s %s, and no archive reaches --lost-at. So it may lack later sales, and would not know of a restore or a promotion. "
+                                + "Nothing was changed. Give --archive, promote another replica, or use 'kestrel restore' on the cluster's newest "
+                                + "archive. To give up whatever came later, add --revive.")
+                        .formatted(data, silence));
     }
 
     private CommandFailure incomplete(List<String> gaps) {
@@ -221,6 +236,5 @@ public final class PromoteCommand implements Runnable {
                         .put("newerFromArchive", newer)
                         .put("parent", parent.toString()));
         if (!rehearsal) output.note(LostPositions.noteAbout(parent));
-        if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
     }
 }

@@ -10,6 +10,7 @@ import io.kestrel.cli.cluster.UpCommand;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.cli.importing.RulesChoice;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
@@ -64,6 +65,10 @@ public final class RestoreCommand implements Runnable {
     /** A restore takes hours, and must outlast a bucket's bad minutes. */
     static final Duration TIMEOUT = Duration.ofMinutes(10);
 
+    private static final String NO_ANCESTRY =
+            " does not say which histories came before its own. So the cluster gets another id, "
+                    + "and no reader or stored position of the old one carries on. Give the applications the address list that 'kestrel init' prints.";
+
     @Parameters(paramLabel = "PLACE", description = "The archive or the backup: " + ArchiveLocation.FORMS + ".")
     ArchiveLocation place;
 
@@ -109,7 +114,10 @@ public final class RestoreCommand implements Runnable {
     RulesChoice rulesChoice = new RulesChoice();
 
     private @Nullable List<Rule> wantedRules;
-    private boolean lacksAncestors;
+    private boolean hasDamagedLineage;
+
+    /** Otherwise a position that a reader or a program holds may be of a history that nothing here names. */
+    private boolean knowsAncestry;
 
     /** Null if the place does not say. */
     private @Nullable UUID parent;
@@ -127,15 +135,14 @@ public final class RestoreCommand implements Runnable {
             throw CommandFailure.invalid("Say where to restore to, with either --data or --dir.");
         if (through != null && through < 0) throw CommandFailure.invalid("--through must be 0 or more.");
         if (through != null && until != null) throw CommandFailure.invalid("Give either --through or --until.");
+        if (parentDead) rulesChoice.requireMade();
         wantedRules = rulesChoice.read();
         job.run(output, place, this::restore);
-        if (lacksAncestors) {
+        if (hasDamagedLineage)
             throw new CommandFailure(
                     ExitCode.FAILED,
-                    "But the list of earlier histories in " + place
-                            + " is damaged, so the new history names only its parent, and the cluster gets another id. "
-                            + "Restore another copy, or go on and give the applications the address list that 'kestrel init' prints.");
-        }
+                    "But the list of earlier histories is damaged. Restore another copy, or go on: " + place
+                            + NO_ANCESTRY);
     }
 
     private void restore() throws IOException {
@@ -155,13 +162,9 @@ public final class RestoreCommand implements Runnable {
             archive.markReplaced();
         } catch (IOException | UncheckedIOException | ArchiveException failure) {
             output.note(
-                    "The restore is whole, but could not be noted in %s: %s Empty the old read replicas' folders, so that none is promoted."
+                    "The restore is whole, but could not be noted in %s: %s So nothing stops old voters that are started again. Move the folders of all old nodes away."
                             .formatted(place, ArchiveException.explain(failure)));
         }
-    }
-
-    private boolean mayLoseRules() {
-        return parentDead && !rulesChoice.isMade();
     }
 
     private void restore(Filling filling) throws IOException {
@@ -195,8 +198,7 @@ public final class RestoreCommand implements Runnable {
                         through, ArchiveReader.endOf(archive.log()).chain().position()));
         return (folder, point, consumer) -> {
             var index = new IndexRestorer(archive.indexes(), output::note);
-            point.read(
-                    archive.log(), consumer.andThen(index::add), mayLoseRules() ? RulesChoice::requireNoRuleIn : null);
+            point.read(archive.log(), consumer.andThen(index::add));
             // Afterwards, since the format may move meanwhile. No node starts on the folder before it is finished.
             FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(archive.log().neededFormat());
             job.again("fetching and checking the index of " + folder);
@@ -207,9 +209,11 @@ public final class RestoreCommand implements Runnable {
     /** The events matter more than who may follow them, so damage here does not stop a restore. */
     private @Nullable Lineage lineageIn(Archive archive) throws IOException {
         try {
-            return archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
+            Lineage lineage = archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
+            knowsAncestry = archive.namesItsAncestors();
+            return lineage;
         } catch (DamagedBlockException _) {
-            lacksAncestors = true;
+            hasDamagedLineage = true;
             return null;
         }
     }
@@ -253,15 +257,12 @@ public final class RestoreCommand implements Runnable {
                     RestorePoint point = first == null ? point() : new RestorePoint.Exactly(first.head());
                     var rules = new ImportedRules(List.of(), null);
                     long indexed = filling.fill(folder, point, batch -> {
-                        if (mayLoseRules()) RulesChoice.requireNoRuleIn(batch);
                         restorer.add(batch);
                         if (wantedRules != null) batch.forEachControlRecord(rules::apply);
                         job.passed(batch);
                     });
                     if (wantedRules != null) restorer.addOwn(rules.changesTo(wantedRules));
-                    var restored = new Restored(
-                            parent == null ? restorer.finish() : restorer.finish(parent, parentsLineage, parentDead),
-                            indexed);
+                    var restored = new Restored(finish(restorer), indexed);
                     if (first == null) first = restored;
                 }
             }
@@ -273,6 +274,13 @@ public final class RestoreCommand implements Runnable {
             }
             throw failure;
         }
+    }
+
+    private ChainHead finish(BackupRestorer restorer) {
+        if (parent == null) return restorer.finish();
+        return knowsAncestry
+                ? restorer.finish(parent, parentsLineage, parentDead)
+                : restorer.finishSharingNothingWith(parent);
     }
 
     private void report(Restored restored, String next) {
@@ -288,7 +296,7 @@ public final class RestoreCommand implements Runnable {
         if (!parentDead)
             output.note(
                     "Without --parent-dead this is a rehearsal: the cluster gets another id, and no client or reader of the old one follows it.");
-        else if (mayLoseRules()) RulesChoice.noteThatThereAreNone(output);
+        else if (!knowsAncestry && !hasDamagedLineage) output.note(place + NO_ANCESTRY);
         if (parentDead && parent != null) output.note(LostPositions.noteAbout(parent));
     }
 

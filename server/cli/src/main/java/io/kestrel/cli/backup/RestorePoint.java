@@ -8,7 +8,6 @@ import io.kestrel.log.batch.ChainHead;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** How much of an archive to read. No batch is split, so no append is. */
 sealed interface RestorePoint {
@@ -21,16 +20,12 @@ sealed interface RestorePoint {
     /** What an earlier reading came to, since the archive may have grown meanwhile. */
     record Exactly(ChainHead head) implements RestorePoint {}
 
-    /** @param givenUp unless null, it gets the batches beyond this point, as far as they are intact */
-    default void read(ArchivedLog log, Consumer<Batch> consumer, @Nullable Consumer<Batch> givenUp) throws IOException {
+    default void read(ArchivedLog log, Consumer<Batch> consumer) throws IOException {
         var reader = new ArchiveReader(log, ArchiveReader.START);
         ChainHead head = ChainHead.EMPTY;
         try {
             while (!equals(new Exactly(head)) && reader.next() instanceof Batch batch) {
-                if (endsBefore(batch)) {
-                    if (givenUp != null) readTheRest(batch, reader, givenUp);
-                    return;
-                }
+                if (endsBefore(batch)) return;
                 consumer.accept(batch);
                 head = batch.head();
             }
@@ -39,14 +34,6 @@ sealed interface RestorePoint {
             if (!equals(new Through(head.position()))) throw damage;
         }
         requireReachedAt(head);
-    }
-
-    private static void readTheRest(Batch first, ArchiveReader reader, Consumer<Batch> consumer) throws IOException {
-        try {
-            for (Batch batch = first; batch != null; batch = reader.next()) consumer.accept(batch);
-        } catch (ArchiveException _) {
-            // Damage may be why the rest is given up.
-        }
     }
 
     private boolean endsBefore(Batch batch) {

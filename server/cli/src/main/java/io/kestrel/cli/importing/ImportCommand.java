@@ -19,6 +19,7 @@ import io.kestrel.node.importing.ImportException;
 import io.kestrel.node.importing.ImportFolder;
 import io.kestrel.node.importing.ImportOptions;
 import io.kestrel.node.importing.Importer;
+import io.kestrel.node.importing.StatedEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -49,10 +50,15 @@ import picocli.CommandLine.Parameters;
                "tags":["seat:A1"],"data":"...","key":"order-17","appendSize":1}
 
             Examples:
-              kestrel import history.jsonl.gz --dir data      then 'kestrel up'
+              kestrel import history.jsonl.gz --dir data --expect 5000 --no-rules
+                                                              then 'kestrel up'
               kestrel read --export | kestrel import - --data /var/lib/kestrel
               kestrel import --check --data /var/lib/kestrel  on each voter with a copy""")
 public final class ImportCommand implements Runnable {
+    private static final String NOT_ENDED =
+            "Nothing shows that the source ends there, so no cluster is founded on it until "
+                    + "a last run has --expect COUNT and one of --rules FILE, --keep-rules and --no-rules.";
+
     @Parameters(paramLabel = "FILE", description = "In order, plain or gzip. '-' is standard input.")
     List<Path> files = new ArrayList<>();
 
@@ -77,14 +83,16 @@ public final class ImportCommand implements Runnable {
     @Nullable
     Long after;
 
-    // Catches a source that was cut short. Off because only the operator knows the number. Give it whenever the source
-    // is another store. The gain was not measured, and no journal entry covers it.
     @Option(
             names = "--expect",
             paramLabel = "EVENTS",
-            description = "Fail unless the whole history has so many. Only Kestrel's exports show that they broke off.")
+            description =
+                    "Fail unless the whole history has so many. Unless the source is an export of Kestrel, the last run needs this and a word on rules.")
     @Nullable
     Long expect;
+
+    @Mixin
+    RulesChoice rulesChoice = new RulesChoice();
 
     // Lets a history in whose timestamps go backwards. Off because it changes them, which the operator must choose.
     // Turn it on, in every run, if the import is refused for that. The gain was not measured, and no journal entry
@@ -172,8 +180,10 @@ public final class ImportCommand implements Runnable {
     private ImportRun newRun() {
         List<SourceFile> sources = files.stream().map(SourceFile::new).toList();
         sources.forEach(SourceFile::requireReadable);
-        var settings = new Importer.Settings(notNegative("--after", after), raiseTimestamps, InstantSource.system());
-        return new ImportRun(sources, settings, notNegative("--expect", expect), reporter);
+        var settings = new Importer.Settings(
+                SourceFile.identityOf(sources), notNegative("--after", after), raiseTimestamps, InstantSource.system());
+        var stated = new StatedEnd(notNegative("--expect", expect), rulesChoice.isMade(), rulesChoice.read());
+        return new ImportRun(sources, settings, stated, reporter);
     }
 
     private ImportRun.Result take(ImportRun run, Path path) throws IOException {
@@ -192,9 +202,13 @@ public final class ImportCommand implements Runnable {
             if (check) folder.check();
             String state = !folder.isFinished()
                     ? "The last run did not finish."
-                    : folder.isChecked() ? "A voter can start on it." : "It is a copy, and needs --check.";
-            ObjectNode json =
-                    describe(folder.head()).put("finished", folder.isFinished()).put("checked", folder.isChecked());
+                    : !folder.isChecked()
+                            ? "It is a copy, and needs --check."
+                            : folder.hasProvenEnd() ? "A voter can start on it." : NOT_ENDED;
+            ObjectNode json = describe(folder.head())
+                    .put("finished", folder.isFinished())
+                    .put("checked", folder.isChecked())
+                    .put("ended", folder.hasProvenEnd());
             if (folder.lastEvent() instanceof StoredEvent last) json.set("last", EventFormat.toJson(last));
             String last = status && json.has("last")
                     ? "\nIts last event: "
@@ -222,9 +236,10 @@ public final class ImportCommand implements Runnable {
                         "Imported %,d events. The history has %s. %s",
                         result.added(),
                         inWords(result.head()),
-                        next),
+                        result.hasProvenEnd() ? next : NOT_ENDED),
                 () -> describe(result.head())
                         .put("added", result.added())
+                        .put("ended", result.hasProvenEnd())
                         .put("rules", totals.rules())
                         .put("closedKeys", totals.closedKeys())
                         .put("pendingFollowUps", totals.pendingFollowUps())

@@ -6,18 +6,18 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.importing.ImportException;
 import io.kestrel.node.importing.ImportFolder;
 import io.kestrel.node.importing.Importer;
+import io.kestrel.node.importing.StatedEnd;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the files' lines into one folder, up to the first that is bad. */
-record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLong expected, ImportReporter reporter) {
-    record Result(ChainHead head, long added, long raisedTimestamps, Importer.Totals totals) {}
+record ImportRun(List<SourceFile> files, Importer.Settings settings, StatedEnd stated, ImportReporter reporter) {
+    record Result(ChainHead head, long added, long raisedTimestamps, Importer.Totals totals, boolean hasProvenEnd) {}
 
     Result into(ImportFolder folder) throws IOException {
         long totalBytes = totalBytes();
@@ -31,11 +31,16 @@ record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLon
                 throw new CommandFailure(ExitCode.INVALID, fault + "\n" + stateOf(folder));
             }
             try {
-                importer.finish(expected);
+                importer.finish(stated);
             } catch (ImportException e) {
                 throw new ImportException(e.getMessage() + "\n" + stateOf(folder));
             }
-            return new Result(folder.head(), importer.added(), importer.raisedTimestamps(), importer.totals());
+            return new Result(
+                    folder.head(),
+                    importer.added(),
+                    importer.raisedTimestamps(),
+                    importer.totals(),
+                    folder.hasProvenEnd());
         }
     }
 
@@ -56,7 +61,7 @@ record ImportRun(List<SourceFile> files, Importer.Settings settings, OptionalLon
             if (piece.fault() instanceof String fault) return at(piece, linesBefore + 1, fault);
             String doing = importer.added() == 0 ? "comparing with what was imported" : "importing";
             if (totalBytes > 0) reporter.report(doing, importer.position(), (double) source.bytesRead() / totalBytes);
-            else reporter.step(doing, importer.position(), expected.orElse(0));
+            else reporter.step(doing, importer.position(), stated.events().orElse(0));
         }
         empty.forEach(file -> importer.onEmptyFile(file.name()));
         return null;

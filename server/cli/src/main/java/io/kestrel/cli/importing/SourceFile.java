@@ -8,7 +8,10 @@ import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
@@ -24,6 +27,16 @@ record SourceFile(Path path) {
     void requireReadable() {
         if (!isStandardInput() && (Files.isDirectory(path) || !Files.isReadable(path)))
             throw CommandFailure.invalid(path + " is no file that can be read.");
+    }
+
+    /** No pipe is known to bring the same twice. */
+    static String identityOf(List<SourceFile> files) {
+        if (files.stream().anyMatch(SourceFile::isPipe))
+            return UUID.randomUUID().toString();
+        return files.stream()
+                .map(source -> source.path.toFile())
+                .map(file -> file.length() + "@" + file.lastModified())
+                .collect(Collectors.joining(","));
     }
 
     boolean isPipe() {

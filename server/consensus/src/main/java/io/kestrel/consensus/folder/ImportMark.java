@@ -1,11 +1,14 @@
 package io.kestrel.consensus.folder;
 
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says that a folder is being filled by an import. It is a sub-folder, made before anything else, and it goes when a cluster
@@ -34,11 +38,15 @@ public final class ImportMark {
     /** Describes the anchor as it was where the index was made or checked. */
     private final CheckedFile checked;
 
+    /** Names the end of the log, if the last run showed that the source has no more. */
+    private final CheckedFile ended;
+
     public ImportMark(Path dataFolder) {
         this.dataFolder = dataFolder;
         directory = dataFolder.resolve("import");
         anchor = directory.resolve("anchor");
         checked = new CheckedFile(directory.resolve("checked"), FORMAT_VERSION);
+        ended = new CheckedFile(directory.resolve("ended"), FORMAT_VERSION);
     }
 
     /** The import may keep files of its own here. */
@@ -69,6 +77,34 @@ public final class ImportMark {
             }
         }
         checked.write(describeAnchor());
+    }
+
+    /** Null unless the source is known to end with that batch. */
+    public @Nullable ChainHead provenEnd() {
+        try {
+            return ended.readIfShaped(bytes -> bytes.length == ChainHead.BYTES)
+                    .map(bytes -> ChainHead.readFrom(ByteBuffer.wrap(bytes)))
+                    .orElse(null);
+        } catch (DamagedFileException _) {
+            return null;
+        }
+    }
+
+    public void setProvenEnd(@Nullable ChainHead end) {
+        ended.write(
+                end == null
+                        ? new byte[0]
+                        : end.writeTo(ByteBuffer.allocate(ChainHead.BYTES)).array());
+    }
+
+    /** For a founding. A pipe that breaks between two lines looks like one that ends, and rules may never have been in it. */
+    public void requireProvenEnd(String node, ChainHead head) {
+        if (!exists() || head.equals(provenEnd())) return;
+        throw InvalidRequestException.malformed(
+                "cluster",
+                ("nothing shows that the import of %s, with %d events, has all of its source. Stop that node. Count the events in the "
+                                + "source, and run its last import again with --expect COUNT and one of --rules FILE, --keep-rules and --no-rules.")
+                        .formatted(node, head.position()));
     }
 
     /** Before the folder's log and index are replaced. The mark itself stays. */

@@ -33,6 +33,9 @@ public final class RestoreMark {
     /** Where a promotion keeps the read replica's record, so that it can be run again until the founding. */
     public static final String PROMOTED_REPLICA = "promoted-replica";
 
+    /** A read replica's too, and kept for as long. */
+    public static final String FOLLOWED_AT = "followed-at";
+
     private static final int FORMAT_VERSION = 1;
     private static final int END_BYTES = ChainHead.BYTES + Long.BYTES;
     private static final int ID_BYTES = 36;
@@ -254,6 +257,7 @@ public final class RestoreMark {
     public void remove() {
         try {
             Files.deleteIfExists(path.resolveSibling(PROMOTED_REPLICA));
+            Files.deleteIfExists(path.resolveSibling(FOLLOWED_AT));
             Files.deleteIfExists(path.resolveSibling(OpeningRules.WANTED));
             Files.deleteIfExists(path.resolveSibling(OpeningRules.PLEDGED));
             lostEnd.clear();

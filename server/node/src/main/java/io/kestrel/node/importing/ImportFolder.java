@@ -79,6 +79,7 @@ public final class ImportFolder implements AutoCloseable {
             FormatFile.inspect(to, EntryFormat.NEWEST)
                     .raiseTo(FormatFile.inspect(from, EntryFormat.NEWEST).format());
             for (String name : COPIED) copyTree(from.resolve(name), to.resolve(name));
+            new ImportMark(to).setProvenEnd(new ImportMark(from).provenEnd());
             new RestoreMark(to).copyFrom(from);
         }
     }
@@ -94,6 +95,11 @@ public final class ImportFolder implements AutoCloseable {
     /** Whether the last run came to a good end, and the log still ends where it did then. */
     public boolean isFinished() {
         return end.matches(log);
+    }
+
+    /** Whether that run also showed that the source has no more. Only then is a cluster founded on it. */
+    public boolean hasProvenEnd() {
+        return isFinished() && head().equals(mark.provenEnd());
     }
 
     /** False for a copy that has not been checked. */
@@ -135,9 +141,10 @@ public final class ImportFolder implements AutoCloseable {
         return new RecordsDue(mark.directory(), head());
     }
 
-    void finish() {
+    void finish(boolean hasProvenEnd) {
         if (!log.repair().damagedSegments().isEmpty() || log.repair().brokenAtIndex() != 0)
             throw ImportException.damagedLog("a segment has a damaged entry");
+        mark.setProvenEnd(hasProvenEnd ? head() : null);
         end.finish(log);
     }
 

@@ -41,10 +41,11 @@ public final class Importer implements AutoCloseable {
     private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
     /**
+     * @param source one line, which is the same in two runs only if they read the same
      * @param after the position that the source begins after. If absent, its first event says, or else it is 0.
      * @param raisesTimestamps whether an event that is older than the one before it takes that one's time
      */
-    public record Settings(OptionalLong after, boolean raisesTimestamps, InstantSource clock) {}
+    public record Settings(String source, OptionalLong after, boolean raisesTimestamps, InstantSource clock) {}
 
     /** Looks the keys of some events up on any thread, ahead of their turn. */
     public static final class KeyLookUps {
@@ -85,6 +86,11 @@ public final class Importer implements AutoCloseable {
 
     /** The last position that earlier runs took. */
     private final long held;
+
+    /** Whether an earlier run may have left out records that follow it. */
+    private final boolean mayLackRecords;
+
+    private final boolean hasNotedItsStart;
 
     /** The events so far of an append that is not complete. */
     private final List<Timed> append = new ArrayList<>();
@@ -128,6 +134,9 @@ public final class Importer implements AutoCloseable {
         taken = held;
         sourceEnd = folder.sourceEnd();
         recordsDue = folder.recordsDue();
+        mayLackRecords = recordsDue.mayFollow(folder.head(), settings.source());
+        // With no event, no later source could show by an overlap that it leaves nothing out.
+        hasNotedItsStart = held > 0 && recordsDue.noteARunFrom(folder.head(), settings.source());
         reachedNewEvents = held == 0;
         positionBeforeBuilder = folder.batches.endOfFullBatches().position();
         builder = new BatchBuilder(positionBeforeBuilder, 0);
@@ -210,24 +219,33 @@ public final class Importer implements AutoCloseable {
                 folder.head().position(),
                 taken);
         if (lacksARecordThere && records().areAllPassed()) recordsDue.note(List.of(folder.head()), folder.head());
+        else if (hasNotedItsStart && taken == held && !tookARecord) recordsDue.clear();
     }
 
     /**
      * Saves the log and the index, and lets a node start on them.
      *
-     * @param expected the last position that the history must have
      * @throws ImportException if the source ended too early. What it gave is saved all the same.
      */
-    public void finish(OptionalLong expected) {
+    public void finish(StatedEnd stated) {
+        if (stated.rules() != null) {
+            // The stated rules replace these, and those that an earlier run put after the source's last record.
+            undatedRules = null;
+            if (records != null) records.passTrailingRules();
+        }
         if (undatedRules != null && (tookARecord || !undoesAnEarlierRun(rules.changesTo(undatedRules))))
             takeUndatedRules();
-        save();
-        requireComplete(expected);
+        try {
+            requireComplete(stated.events());
+            if (stated.rules() != null) rules.changesTo(stated.rules()).forEach(this::takeRecord);
+        } finally {
+            save();
+        }
         recordsDue.clear();
         folder.index.progress().step("saving the index", 0, 0);
         index.close();
         folder.index.requireSavedThrough(folder.batches.endOfFullBatches());
-        folder.finish();
+        folder.finish(sourceEnd.isMarkedAsTheEnd() || stated.isWhole());
     }
 
     @Override
@@ -323,7 +341,7 @@ public final class Importer implements AutoCloseable {
         }
         begun = true;
         position = after;
-        if (after == held && !tookARecord && recordsDue.follow(folder.head())) sourceEnd.oweARecord();
+        if (after == held && !tookARecord && mayLackRecords) sourceEnd.oweARecord();
         timestampMillis = after == 0 ? 0 : folder.log.event(after).timestampMillis();
     }
 
@@ -484,6 +502,11 @@ public final class Importer implements AutoCloseable {
         if (emptyFile != null && sourceEnd.isOfAnExport())
             throw new ImportException(
                     emptyFile + " is empty, as an export that was killed is. Export it again, or leave it out.");
+        if (!begun && !tookARecord && mayLackRecords) {
+            throw new ImportException(
+                    "An earlier run broke off after position %d, where records may follow. Give the source again from that event on."
+                            .formatted(held));
+        }
         if (begun && position < held) {
             throw new ImportException(
                     "The source ends at position %d, but an earlier run took more. If it has lost events, import it into an empty folder."

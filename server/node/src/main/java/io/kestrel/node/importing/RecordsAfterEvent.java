@@ -23,6 +23,9 @@ final class RecordsAfterEvent {
     private int count;
     private int passed;
 
+    /** How many there are without the changes of rule at the end. */
+    private int beforeTrailingRules;
+
     RecordsAfterEvent(long position) {
         this.position = position;
     }
@@ -70,6 +73,12 @@ final class RecordsAfterEvent {
         if (count == hashes.length) hashes = Arrays.copyOf(hashes, 2 * count);
         hashes[count++] = hashOf(portable);
         passed = count;
+        if (!(portable instanceof ControlRecord.RuleAdded || portable instanceof ControlRecord.RuleRemoved))
+            beforeTrailingRules = count;
+    }
+
+    void passTrailingRules() {
+        if (passed >= beforeTrailingRules) passed = count;
     }
 
     boolean areAllPassed() {

@@ -48,6 +48,10 @@ final class SourceEnd {
         return isOfAnExport;
     }
 
+    boolean isMarkedAsTheEnd() {
+        return next == Next.NOTHING;
+    }
+
     boolean awaitsAnEvent() {
         return next == Next.EVENT;
     }

@@ -9,11 +9,9 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.OpeningRules;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.SegmentLog;
-import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.Disk;
-import io.kestrel.log.repair.LogSalvage;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.LogStart;
 import io.kestrel.model.Rule;
@@ -23,7 +21,6 @@ import io.kestrel.node.LogFiller;
 import io.kestrel.node.tree.ReplicaRecord;
 import io.kestrel.node.tree.SupersededMark;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +45,7 @@ public final class Promotion implements AutoCloseable {
     private final RestoreMark mark;
     private final LogSwap swap;
     private ReplicaRecord replica;
-    private @Nullable Consumer<Batch> inspector;
+    private Consumer<ChainHead> checkOfTheEnd = _ -> {};
 
     private Promotion(Path folder, ReplicaRecord replica) {
         this.folder = folder;
@@ -77,9 +74,9 @@ public final class Promotion implements AutoCloseable {
         return new SupersededMark(folder).exists();
     }
 
-    /** It sees what the folder and the archive have intact, before the folder is promoted, and may throw to prevent that. */
-    public void showEveryBatchTo(Consumer<Batch> consumer) {
-        inspector = consumer;
+    /** The check gets the end of the folder's own log before anything is added to that, and may throw. */
+    public void goOnOnlyIf(Consumer<ChainHead> check) {
+        checkOfTheEnd = check;
     }
 
     public ReplicaRecord replica() {
@@ -102,12 +99,12 @@ public final class Promotion implements AutoCloseable {
             LongConsumer onPosition)
             throws IOException {
         swap.finishAnyCommitted();
-        boolean inspectedAll = inspectTheLog();
         boolean rewrites = LogStart.isMarkedIn(swap.log());
         long held;
         List<String> gaps = new ArrayList<>();
         try (var own = new LogFiller(folder, swap.log())) {
             SegmentLog log = own.written();
+            checkOfTheEnd.accept(log.head());
             held = log.head().position();
             if (through < held) {
                 throw new StartupException(
@@ -133,7 +130,6 @@ public final class Promotion implements AutoCloseable {
             var mender = new LogMender(
                     log, archive == null ? null : archive.log(), kinship.continuesTheReplica() && through > held);
             List<Long> unreadable = mender.mend();
-            if (!inspectedAll) inspectTheLog();
             long lastMissing = lastIndexToReplace(log);
             if (archive != null && lastMissing > 0) fetchOlder(archive, lastMissing, onPosition);
             for (long index : unreadable) {
@@ -160,17 +156,6 @@ public final class Promotion implements AutoCloseable {
      */
     public record Outcome(long heldBefore, ChainHead head, List<String> gaps) {}
 
-    /** False if damage may have hidden a batch. */
-    private boolean inspectTheLog() throws IOException {
-        return inspector == null
-                || !Files.isDirectory(swap.log())
-                || LogSalvage.read(swap.log(), 0, inspector).problems().isEmpty();
-    }
-
-    private void inspect(LogRecord record) {
-        if (inspector != null && record.batch() instanceof Batch batch) inspector.accept(batch);
-    }
-
     /** What a small replica has dropped. Where intact entries do not chain, nothing here tells which are wrong, so it is all. */
     private static long lastIndexToReplace(SegmentLog log) {
         return log.repair().brokenAtIndex() > 0 ? log.lastIndex() : log.start().index();
@@ -187,7 +172,6 @@ public final class Promotion implements AutoCloseable {
                     "Use another copy, or promote a replica that has the whole log.");
             while (draft.nextIndex() <= lastMissing) {
                 if (!(reader.nextRecord() instanceof LogRecord record)) throw gapAfter(tipOf(draft.written()));
-                inspect(record);
                 draft.add(record.entry());
                 onPosition.accept(positionOf(record));
             }
@@ -211,10 +195,8 @@ public final class Promotion implements AutoCloseable {
         var reader = new ArchiveReader(archive.log(), kept, AFTER_A_GAP);
         long reached = log.head().position();
         while (nextOf(reader, reached >= through) instanceof LogRecord record) {
-            inspect(record);
             reached = positionOf(record);
-            if (reached > through && inspector == null) break;
-            if (reached > through) continue;
+            if (reached > through) break;
             // First, or a crash could leave that history's events under the name of the earlier one.
             if (later != null && !later.history().equals(replica.history())) {
                 mark.begin();

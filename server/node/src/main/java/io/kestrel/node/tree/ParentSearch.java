@@ -133,7 +133,7 @@ final class ParentSearch implements AutoCloseable {
                 behindArchive = null;
             }
             remember(clusterView, null);
-            file.onFollowing(clusterView.leader());
+            file.onFollowing(clusterView.leader(), treePosition.lag());
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);

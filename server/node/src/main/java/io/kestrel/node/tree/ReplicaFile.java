@@ -18,12 +18,9 @@ import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.config.NodeConfig;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +41,7 @@ public final class ReplicaFile {
     private static final List<String> VOTER_FILES =
             List.of("identity", "vote", "checkpoint-a", "checkpoint-b", "restored", "restored-copy");
     private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
-    private static final Duration BETWEEN_RENEWALS = Duration.ofMinutes(10);
+    private static final Duration BETWEEN_RENEWALS = Duration.ofSeconds(10);
 
     private final NodeConfig config;
     private final CheckedFile file;
@@ -225,20 +222,14 @@ public final class ReplicaFile {
                 config.peer().cluster(), config.id(), history, addresses, learnt == null ? lineage() : learnt));
     }
 
-    /** Tells a promotion that this history lived just now. Only a refusal hangs on that time, so it is never synced. */
-    synchronized void onFollowing(@Nullable Member leader) {
+    /** @param lag how long ago this replica last had all that its leader had, or null if it has yet to catch up */
+    synchronized void onFollowing(@Nullable Member leader, @Nullable Duration lag) {
         // For some seconds a voter with no leader can pass for a current parent.
         if (leader == null) return;
         supersededMark().remove();
-        if (content == null || System.nanoTime() - renewAtNanos < 0) return;
+        if (content == null || lag == null || System.nanoTime() - renewAtNanos < 0) return;
         renewAtNanos = System.nanoTime() + BETWEEN_RENEWALS.toNanos();
-        try {
-            Files.setLastModifiedTime(config.folder().resolve(ReplicaRecord.NAME), FileTime.from(Instant.now()));
-        } catch (IOException failure) {
-            LOG.warn(
-                    "Could not note that this replica follows, so a promotion may need --revive: {}",
-                    failure.toString());
-        }
+        new FollowedAt(config.folder()).write(config.clock().instant().minus(lag));
     }
 
     private synchronized void save(ReplicaRecord next) {

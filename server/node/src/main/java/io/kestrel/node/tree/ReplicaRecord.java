@@ -12,8 +12,6 @@ import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -55,16 +53,9 @@ public record ReplicaRecord(
         return new ReplicaRecord(cluster, node, next.history(), voters, next);
     }
 
-    /** Writes it where {@link #toPromote} reads, and leaves {@link #lastFollowedIn} as it was. */
-    public void replaceIn(Path folder) throws IOException {
-        FileTime followed = Files.getLastModifiedTime(pathIn(folder));
+    /** Writes it where {@link #toPromote} reads. */
+    public void replaceIn(Path folder) {
         currentIn(folder).write(toBytes());
-        Files.setLastModifiedTime(pathIn(folder), followed);
-    }
-
-    /** The file's time of modification, which {@link ReplicaFile#onFollowing} renews. A careless copy makes it later. */
-    public static Instant lastFollowedIn(Path folder) throws IOException {
-        return Files.getLastModifiedTime(pathIn(folder)).toInstant();
     }
 
     private static CheckedFile currentIn(Path folder) {

@@ -4,6 +4,7 @@ import io.kestrel.log.batch.EntryPiece;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Member;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,7 @@ final class TreePosition implements FeedSource {
     private volatile @Nullable ClusterView above;
     private volatile long parentStalenessMillis;
     private volatile long parentPosition;
+    private volatile boolean hasBeenCurrent;
     private volatile long currentAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(STALE_MILLIS);
     private volatile long disputedIndex = UNDISPUTED;
     private final AtomicLong moves = new AtomicLong();
@@ -53,6 +55,12 @@ final class TreePosition implements FeedSource {
     @Nullable
     ClusterView above() {
         return above;
+    }
+
+    /** Null until this process has caught up once. Before that, its staleness counts only from its start. */
+    @Nullable
+    Duration lag() {
+        return hasBeenCurrent ? Duration.ofMillis(stalenessMillis()) : null;
     }
 
     long parentStalenessMillis() {
@@ -91,7 +99,10 @@ final class TreePosition implements FeedSource {
         parentPosition = answer.tip().chain().position();
         if (tail.tip().index() >= answer.tip().index()) {
             long atNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(answer.stalenessMillis());
-            if (atNanos - currentAtNanos > 0) currentAtNanos = atNanos;
+            if (atNanos - currentAtNanos > 0) {
+                currentAtNanos = atNanos;
+                hasBeenCurrent = true;
+            }
         }
         if (!(answer.clusterView() instanceof ClusterView clusterView)) return;
         if (clusterView.path().contains(self)) {

@@ -52,7 +52,7 @@ import org.rocksdb.RocksDBException;
 class ImporterTest {
     private static final ImportOptions OPTIONS = ImportOptions.tiny();
     private static final Importer.Settings SETTINGS =
-            new Importer.Settings(OptionalLong.empty(), false, InstantSource.system());
+            new Importer.Settings("the same files", OptionalLong.empty(), false, InstantSource.system());
     private static final int EVENTS_AT_ONCE = 50;
 
     @TempDir
@@ -273,6 +273,30 @@ class ImporterTest {
     }
 
     @Test
+    void afterARunThatWasKilledBeforeItWroteAnotherSourceMustOverlap() throws IOException {
+        Path path = root.resolve("data");
+        run(path, events(1, 100));
+        try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                var killed = new Importer(
+                        folder, new Importer.Settings("others", OptionalLong.empty(), false, InstantSource.system()))) {
+            assertThat(killed.added()).isZero();
+        }
+
+        try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                var importer = new Importer(folder, SETTINGS)) {
+            assertThat(addAll(importer, events(101, 200))).contains("a record is missing after position 100");
+            importer.save();
+        }
+        try (var folder = ImportFolder.open(path, OPTIONS, progress);
+                var empty = new Importer(folder, SETTINGS)) {
+            assertThatThrownBy(() -> empty.finish(new StatedEnd(OptionalLong.of(100), true, null)))
+                    .hasMessageContaining("records may follow");
+        }
+
+        assertThat(run(path, events(99, 200)).position()).isEqualTo(200);
+    }
+
+    @Test
     void aFullDiskEndsTheRunAndTheNextCarriesOn() throws IOException {
         var full = new AtomicBoolean();
         var writes = new AtomicInteger();
@@ -451,7 +475,7 @@ class ImporterTest {
         try (var folder = ImportFolder.open(path, OPTIONS, progress);
                 var importer = new Importer(folder, SETTINGS)) {
             assertThat(addAll(importer, source)).isNull();
-            importer.finish(OptionalLong.empty());
+            importer.finish(StatedEnd.NONE);
             return folder.head();
         }
     }

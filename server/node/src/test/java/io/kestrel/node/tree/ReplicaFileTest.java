@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -33,17 +32,23 @@ class ReplicaFileTest {
                 NodeConfig.of(PeerOptions.of("test", self, self.peerAddress()), ConsensusOptions.of(data, Map.of())));
         file.remember(own, List.of(voter), null);
         file.supersededMark().set();
-        Files.setLastModifiedTime(data.resolve(ReplicaRecord.NAME), FileTime.from(Instant.EPOCH));
+        var followed = new FollowedAt(data);
 
-        file.onFollowing(null);
+        file.onFollowing(null, Duration.ZERO);
 
-        assertThat(ReplicaRecord.lastFollowedIn(data)).isEqualTo(Instant.EPOCH);
+        assertThat(followed.read()).isNull();
         assertThat(file.supersededMark().exists()).isTrue();
 
-        file.onFollowing(voter);
+        file.onFollowing(voter, null);
 
-        assertThat(ReplicaRecord.lastFollowedIn(data)).isAfter(Instant.EPOCH);
+        assertThat(followed.read()).as("before it has caught up").isNull();
         assertThat(file.supersededMark().exists()).isFalse();
+
+        Instant before = Instant.now();
+        file.onFollowing(voter, Duration.ofHours(1));
+
+        assertThat(followed.read())
+                .isBetween(before.minusSeconds(3601), Instant.now().minusSeconds(3599));
     }
 
     @Test
