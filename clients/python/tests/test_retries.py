@@ -338,6 +338,23 @@ def test_a_decision_whose_event_has_its_id_as_text_knows_its_own_sale() -> None:
     assert client.decide([], lambda _: k.Event("SeatSold", id=event_id), key="order").duplicate
 
 
+def test_a_look_up_tells_a_closed_key_from_an_open_one() -> None:
+    closed = pb.KeyLookup(head=5, declined=pb.Declined(rule="six-a-fan", position=4))
+    client = Scripted(pb.KeyLookup(head=5), closed)
+    assert client.look_up("open") is None
+    with pytest.raises(k.Declined) as declined:
+        client.look_up("closed")
+    assert declined.value.rule == "six-a-fan"
+
+
+def test_a_decision_that_fails_under_a_closed_key_raises_its_own_fault() -> None:
+    def fail(_: object) -> k.Event:
+        raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        Scripted(pb.KeyLookup(head=5, declined=pb.Declined(abandoned=True))).decide([], fail, key="order")
+
+
 def test_a_token_without_tls_and_tags_in_a_mapping_are_refused() -> None:
     with pytest.raises(ValueError, match="in the clear"):
         k.Client("n1:1", token="secret")

@@ -80,7 +80,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         return await self._run(_calls.abandon(self._cluster, key, self._budget(timeout)))
 
     async def look_up(self, key: str, *, timeout: float | None = None) -> Committed | None:
-        """What has committed with this key so far. Unlike `abandon`, None does not mean that nothing will."""
+        """What has committed with this key, or None while it is open. Raises `Declined` if it is closed for good."""
         return await self._run(_calls.look_up(self._cluster, key, self._budget(timeout)))
 
     async def read(

@@ -102,6 +102,8 @@ def abandon(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | Non
 
 def look_up(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | None]:
     found = yield from _ask(cluster, "Store/LookUp", pb.LookUp(key=key), pb.KeyLookup, budget, cluster.pin.admit_call)
+    if found.HasField("declined"):
+        raise _wire.declined(found.declined, cluster.pin.cursors)
     return _wire.committed(found.committed, cluster.pin.cursors) if found.HasField("committed") else None
 
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from . import _calls, _wire
 from ._cluster import Cluster
-from ._errors import Conflict, Invalid, KeyReused, Refused, Rejected, Unknown
+from ._errors import Conflict, Declined, Invalid, KeyReused, Refused, Rejected, Unknown
 from ._facts import Fact, Facts, Limits, Logic
 from ._model import Committed, Event, FollowUp, Receipt
 from ._proto import store_pb2 as pb
@@ -89,6 +89,8 @@ def _committed_in_spite_of(fault: Exception, cluster: Cluster, own_key: str | No
         earlier = yield from _calls.look_up(cluster, own_key, budget)
     except Refused as refused:
         raise Unknown(own_key, f"the decision failed, and its key could not be looked up: {refused}") from fault
+    except Declined:
+        earlier = None
     if earlier is None:
         raise fault
     return earlier
