@@ -7,7 +7,6 @@ import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.cli.torture.TorturedNode;
 import io.kestrel.lab.torture.BucketFaults.Turn;
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Patience;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,18 +26,7 @@ class SilentBucketTest {
     @Test
     void stallsThatWouldNeverEndAreCutShortForVotersThatHaveLostTheirSeals(@TempDir Path folder) throws IOException {
         var round = new TortureOptions(
-                folder,
-                Duration.ZERO,
-                Edition.V6,
-                1,
-                3,
-                0,
-                false,
-                0,
-                Set.of(),
-                TorturedNode.class.getName(),
-                List.of(),
-                false);
+                folder, Duration.ZERO, 1, 3, 0, false, 0, Set.of(), TorturedNode.class.getName(), List.of(), false);
         try (var history = new HistoryWriter(folder.resolve("history"));
                 var bucket = new BucketFaults(round, Stream.generate(() -> SILENT));
                 var rig = new Rig(round, history, bucket)) {

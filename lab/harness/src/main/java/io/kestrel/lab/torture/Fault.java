@@ -1,9 +1,6 @@
 package io.kestrel.lab.torture;
 
-import io.kestrel.lab.torture.load.Edition;
-import java.util.EnumSet;
 import java.util.Locale;
-import java.util.Set;
 
 /** What can be done to a cluster. */
 public enum Fault {
@@ -46,53 +43,53 @@ public enum Fault {
     /** An old segment is replaced by another history's. It comes once, under load, after the faults that are dealt. */
     SWAPPED_SEGMENT(Reach.FINALE),
     /** A minority stays dead while all the rest restart, and an operator vouches for those. */
-    VOUCHED_RESTART(Reach.SCRIPTED, Edition.V2),
+    VOUCHED_RESTART(Reach.SCRIPTED),
     /** A voter returns with committed entries of another term and other events. It comes once, under load. */
-    FORKED_LOG(Reach.FINALE, Edition.V2),
+    FORKED_LOG(Reach.FINALE),
     /** Frozen voters that hold acknowledged events are given up, and then wake. It comes last of all. */
-    ACCEPTED_LOSS(Reach.FINALE, Edition.V2),
+    ACCEPTED_LOSS(Reach.FINALE),
     /** A kill that also clears the machine's memory, and so the node's seal. */
-    REBOOT(Reach.ANY, Edition.V2),
+    REBOOT(Reach.ANY),
     /** A minority stays dead while the processes of the rest restart. No operator helps. */
-    RESTART_BESIDE_THE_DEAD(Reach.SCRIPTED, Edition.V2),
+    RESTART_BESIDE_THE_DEAD(Reach.SCRIPTED),
     /** All lose power, and a minority come back empty or old, on slow disks. */
-    COLD_START_WITH_LAGGARDS(Reach.SCRIPTED, Edition.V2),
+    COLD_START_WITH_LAGGARDS(Reach.SCRIPTED),
     /** The leader dies, and leaves a majority only with a voter that is still catching up. */
-    LEADER_LOST_DURING_CATCH_UP(Reach.SCRIPTED, Edition.V2),
+    LEADER_LOST_DURING_CATCH_UP(Reach.SCRIPTED),
     /** As AMNESIA, but the forgetful nodes return to a machine that they had left, where a seal matches the old disk. */
-    EXPIRED_SEAL(Reach.SCRIPTED, Edition.V2),
+    EXPIRED_SEAL(Reach.SCRIPTED),
     /** An empty voter copies files, and their source is killed or frozen half way. */
-    COPY_SOURCE_DIES(Reach.SCRIPTED, Edition.V3),
+    COPY_SOURCE_DIES(Reach.SCRIPTED),
     /** An empty voter copies files, and they are damaged at their source meanwhile. */
-    COPY_SOURCE_DAMAGED(Reach.SCRIPTED, Edition.V3),
+    COPY_SOURCE_DAMAGED(Reach.SCRIPTED),
     /** Power fails while a voter replaces a segment with its compressed form. */
-    POWER_LOSS_WHILE_COMPRESSING(Reach.SCRIPTED, Edition.V3),
+    POWER_LOSS_WHILE_COMPRESSING(Reach.SCRIPTED),
     /** Everywhere, just after a client has been told that an append is durable. */
-    POWER_LOSS_AFTER_A_COMMIT(Reach.ALL, Edition.V3),
+    POWER_LOSS_AFTER_A_COMMIT(Reach.ALL),
     /** The cluster keeps an archive, in a bucket that stalls, fails and damages bytes by turns. */
-    FAULTY_BUCKET(Reach.THROUGHOUT, Edition.V3),
+    FAULTY_BUCKET(Reach.THROUGHOUT),
     /** Single threads stall anywhere, on every voter, while the leadership leaves a node and returns to it. */
-    STALLED_THREADS(Reach.SCRIPTED, Edition.V4),
+    STALLED_THREADS(Reach.SCRIPTED),
     /** The leader's commit loop stalls in the middle of a round, until that node has lost the leadership and won it back. */
-    STALLED_ROUND(Reach.SCRIPTED, Edition.V4),
+    STALLED_ROUND(Reach.SCRIPTED),
     /** A hand-over times out with a batch in flight, and the leader is the last to apply that batch. */
-    FAILED_HAND_OVER(Reach.SCRIPTED, Edition.V4),
+    FAILED_HAND_OVER(Reach.SCRIPTED),
     /** Reads, writes and syncs hang on a minority, whose processes go on. Then one of the rest restarts. */
-    HUNG_DISK(Reach.SCRIPTED, Edition.V5),
+    HUNG_DISK(Reach.SCRIPTED),
     /** The leader's disk still writes, but no read of its log or index returns. */
-    HUNG_READS(Reach.SCRIPTED, Edition.V5),
+    HUNG_READS(Reach.SCRIPTED),
     /** No peer can call the leader, while its own calls get through and are answered. */
-    UNREACHABLE_LEADER(Reach.SCRIPTED, Edition.V5),
+    UNREACHABLE_LEADER(Reach.SCRIPTED),
     /** A follower's index stands still, while it gets more rivals for sold seats than the leader resolves again. */
-    FRONT_LAGS(Reach.SCRIPTED, Edition.V6),
+    FRONT_LAGS(Reach.SCRIPTED),
     /** Each thread that a bundle passes through stalls in turn. */
-    FRONT_STALLS(Reach.SCRIPTED, Edition.V6),
+    FRONT_STALLS(Reach.SCRIPTED),
     /** A follower is killed while the leader holds one of its bundles. */
-    FRONT_DIES(Reach.SCRIPTED, Edition.V6),
+    FRONT_DIES(Reach.SCRIPTED),
     /** A follower's index overlooks some sales, whose rivals then come through it. */
-    FRONT_HAS_A_WRONG_INDEX(Reach.SCRIPTED, Edition.V6),
+    FRONT_HAS_A_WRONG_INDEX(Reach.SCRIPTED),
     /** Every voter dies, and copies of the read replicas are promoted. It comes once, under load, in a round that has replicas. */
-    PROMOTION(Reach.FINALE, Edition.V7);
+    PROMOTION(Reach.FINALE);
 
     /** Which nodes a fault may strike. */
     enum Reach {
@@ -109,21 +106,9 @@ public enum Fault {
     }
 
     private final Reach reach;
-    private final Edition since;
 
     Fault(Reach reach) {
-        this(reach, Edition.V1);
-    }
-
-    Fault(Reach reach, Edition since) {
         this.reach = reach;
-        this.since = since;
-    }
-
-    public static Set<Fault> of(Edition edition) {
-        Set<Fault> faults = EnumSet.allOf(Fault.class);
-        faults.removeIf(fault -> !edition.includes(fault.since));
-        return faults;
     }
 
     /** Whether episodes are made of it. The others come once, at the end of a round, or last all through it. */

@@ -5,7 +5,6 @@ import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Forgery;
@@ -41,7 +40,6 @@ final class Nemesis {
     private final StallEpisodes stalls;
     private final HangEpisodes hangs;
     private final FrontEpisodes fronts;
-    private final Edition edition;
     private boolean healed = true;
     private Runnable promotionCheck = () -> {};
     private boolean replacementFailed;
@@ -53,7 +51,6 @@ final class Nemesis {
             Workload workload,
             HistoryWriter history,
             Set<Fault> faults,
-            Edition edition,
             RoundDice streams,
             Consumer<String> narrator) {
         this.rig = rig;
@@ -62,7 +59,7 @@ final class Nemesis {
         this.narrator = narrator;
         dice = streams.faults();
         schedule = new Schedule(faults, dice);
-        choice = new Victims(rig, edition, dice);
+        choice = new Victims(rig, dice);
         network = new NetworkFaults(rig, dice);
         machines = new MachineFaults(history, dice);
         damage = new Damage(history, dice);
@@ -73,7 +70,6 @@ final class Nemesis {
         stalls = new StallEpisodes(rig, choice, operator, workload, dice);
         hangs = new HangEpisodes(rig, choice, machines, network, expect, workload.probes(), dice);
         fronts = new FrontEpisodes(rig, choice, machines, stalls, workload, history, dice);
-        this.edition = edition;
     }
 
     /** Returns whether the cluster is whole again at the end. It stops early if it does not heal, or a replacement fails. */
@@ -253,7 +249,7 @@ final class Nemesis {
     }
 
     private void noteIfMajorityWasHealthy(Episode episode, long since) {
-        if (edition.includes(Edition.V2) && hasHealthyMajority(episode)) history.record(episode.healthyMajority(since));
+        if (hasHealthyMajority(episode)) history.record(episode.healthyMajority(since));
     }
 
     /** On top of whatever the voters suffer, never in its place. */

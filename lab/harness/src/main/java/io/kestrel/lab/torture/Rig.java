@@ -10,7 +10,6 @@ import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.net.FaultyNetwork;
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Keyring;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Target;
@@ -44,32 +43,29 @@ final class Rig implements AutoCloseable {
     private final LocalCluster cluster;
     private final @Nullable BucketFaults bucket;
     private final int voters;
-    private final boolean keepsSeals;
 
     Rig(TortureOptions options, HistoryWriter history, @Nullable BucketFaults bucket) {
         this.history = history;
         this.bucket = bucket;
         voters = options.nodes();
-        keepsSeals = options.edition().includes(Edition.V2);
         ClusterOptions shape = ClusterOptions.in(options.folder().resolve("cluster"))
                 .nodes(voters)
                 .replicas(options.replicas())
                 .secure(options.secure())
                 .customise(spec -> inNarrowTree(spec, options))
-                .customise(spec -> bucket == null || (isSmall(spec, options) && spec.number() % 4 == 2)
-                        ? spec
-                        : bucket.install(spec))
-                .customise(spec -> isSmall(spec, options)
+                .customise(spec ->
+                        bucket == null || (isSmall(spec) && spec.number() % 4 == 2) ? spec : bucket.install(spec))
+                .customise(spec -> isSmall(spec)
                         ? spec.plusArguments("--keep-local", spec.number() % 4 == 2 ? "2s" : "512KiB")
                         : spec)
-                .customise(spec -> options.edition().includes(Edition.V3) ? Machine.compressingIfOdd(spec) : spec)
-                .customise(spec -> options.edition().includes(Edition.V4) ? Machine.withStallableThreads(spec) : spec)
+                .customise(Machine::compressingIfOdd)
+                .customise(Machine::withStallableThreads)
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
                         .withMainClass(options.nodeMain())
                         .plusJvmFlags(options.nodeJvmFlags().toArray(String[]::new)))
                 .customise(Rig::requireTestCredentials);
         cluster = LocalCluster.start(options.isLight() ? shape.light() : shape);
-        cluster.voters().forEach(node -> machines.add(new Machine(node, history).keepingSeals(keepsSeals)));
+        cluster.voters().forEach(node -> machines.add(new Machine(node, history)));
         replicas = cluster.replicas().stream()
                 .map(node -> new Machine(node, history))
                 .toList();
@@ -118,7 +114,7 @@ final class Rig implements AutoCloseable {
 
     /** A running node on an empty disk, which is no member yet. */
     Machine addMachine() {
-        var machine = new Machine(cluster.addNode(), history).keepingSeals(keepsSeals);
+        var machine = new Machine(cluster.addNode(), history);
         machines.add(machine);
         // All the founders may be replaced in time, and a wiped read replica must know some member.
         String address = machine.node().spec().advertisedPeer();
@@ -216,8 +212,8 @@ final class Rig implements AutoCloseable {
     }
 
     /** Every other read replica. By turns they keep a size and have the archive, or keep an age and have only peers. */
-    private static boolean isSmall(NodeSpec spec, TortureOptions options) {
-        return options.edition().includes(Edition.V7) && spec.isReplica() && spec.number() % 2 == 0;
+    private static boolean isSmall(NodeSpec spec) {
+        return spec.isReplica() && spec.number() % 2 == 0;
     }
 
     /** So that even a few read replicas have inner nodes among them. They get a voter's memory, to bear the same load. */

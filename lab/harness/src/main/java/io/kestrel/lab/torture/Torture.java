@@ -54,11 +54,10 @@ public final class Torture {
         for (int i = 0; i < rounds && total.passed(); i++) {
             TortureOptions round =
                     options.forRound(options.seed() + i, options.length().dividedBy(rounds));
-            progress.accept("Round %d of %d: edition %s, seed %d, %d voters, %d read replicas%s, in %s"
+            progress.accept("Round %d of %d: seed %d, %d voters, %d read replicas%s, in %s"
                     .formatted(
                             i + 1,
                             rounds,
-                            round.edition(),
                             round.seed(),
                             round.nodes(),
                             round.replicas(),
@@ -79,8 +78,7 @@ public final class Torture {
         Folders.delete(round.folder());
         var dice = RoundDice.of(round.seed());
         try (var history = new HistoryWriter(round.folder().resolve(HISTORY));
-                var workload = new Workload(
-                        targets, Keyring.empty(), round.rate(), round.edition(), history, dice.workload())) {
+                var workload = new Workload(targets, Keyring.empty(), round.rate(), history, dice.workload())) {
             begin(round, workload, history, false);
             long end = System.nanoTime() + round.length().toNanos();
             while (!Patience.within(Duration.ofSeconds(5), () -> System.nanoTime() - end > 0)) {
@@ -112,14 +110,13 @@ public final class Torture {
                         rig.votersAndReplicas().stream().map(Rig::targetOf).toList(),
                         rig.keys(),
                         round.rate(),
-                        round.edition(),
                         history,
                         dice.workload())) {
             Consumer<String> narrator = text -> {
                 progress.accept("%7.1f s  %s".formatted(history.now() / 1e6, text));
                 timeline.printf("%s %7.1f s  %s%n", Instant.now(), history.now() / 1e6, text);
             };
-            var nemesis = new Nemesis(rig, workload, history, round.faults(), round.edition(), dice, narrator);
+            var nemesis = new Nemesis(rig, workload, history, round.faults(), dice, narrator);
             begin(round, workload, history, true);
             if (!Patience.within(TIME_TO_SETTLE, () -> workload.commits() >= appendsBeforeFaults))
                 throw new ClusterException(
@@ -163,7 +160,7 @@ public final class Torture {
         if (!answered)
             throw new ClusterException("The cluster answers no fresh read. Is it founded, with a majority up?");
         long earlierEvents = Objects.requireNonNull(head.get()).value();
-        history.record(new Fact.Began(round.seed(), earlierEvents, faultsKnown, workload.hasLimits()));
+        history.record(new Fact.Began(round.seed(), earlierEvents, faultsKnown, true));
         workload.start(round.rate(), earlierEvents);
     }
 

@@ -1,6 +1,5 @@
 package io.kestrel.lab.torture;
 
-import io.kestrel.lab.torture.load.Edition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Set;
 
 /**
  * @param folder where nodes run and where evidence stays
- * @param edition what the seed draws from; {@code faults} must be among its own
  * @param replicas read replicas, besides the {@code nodes} voters
  * @param secure whether nodes and clients use TLS and tokens
  * @param rate appending errands a second; there are half as many reading ones besides
@@ -19,7 +17,6 @@ import java.util.Set;
 public record TortureOptions(
         Path folder,
         Duration length,
-        Edition edition,
         long seed,
         int nodes,
         int replicas,
@@ -40,7 +37,6 @@ public record TortureOptions(
         return new TortureOptions(
                 folder.resolve("seed-" + roundSeed).toAbsolutePath().normalize(),
                 roundLength,
-                edition,
                 roundSeed,
                 nodes,
                 replicas,

@@ -1,7 +1,6 @@
 package io.kestrel.lab.torture;
 
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Machine;
 import java.time.Duration;
@@ -16,15 +15,15 @@ import java.util.Set;
  * synced data before the cluster has healed.
  */
 final class Victims {
+    /** On busy cores one question may go unanswered, and a fault that is meant for the leader would strike another. */
+    private static final Duration TIME_TO_FIND_LEADER = Duration.ofSeconds(5);
+
     private final Rig rig;
-    private final Duration timeToFindLeader;
     private final Dice dice;
     private final Set<Machine> harmedDisks = new LinkedHashSet<>();
 
-    Victims(Rig rig, Edition edition, Dice dice) {
+    Victims(Rig rig, Dice dice) {
         this.rig = rig;
-        // On busy cores one question may go unanswered, and a fault that is meant for the leader would strike another.
-        timeToFindLeader = edition.includes(Edition.V5) ? Duration.ofSeconds(5) : Duration.ZERO;
         this.dice = dice;
     }
 
@@ -73,7 +72,7 @@ final class Victims {
 
     List<Machine> leaderFirst(Dice forTheRest) {
         List<Machine> order = forTheRest.shuffled(rig.machines());
-        Patience.within(timeToFindLeader, () -> {
+        Patience.within(TIME_TO_FIND_LEADER, () -> {
             Optional<Machine> leader = rig.leader();
             leader.ifPresent(found -> Collections.swap(order, 0, order.indexOf(found)));
             return leader.isPresent();

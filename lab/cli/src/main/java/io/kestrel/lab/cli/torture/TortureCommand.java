@@ -13,7 +13,6 @@ import io.kestrel.lab.check.Verdict;
 import io.kestrel.lab.torture.Fault;
 import io.kestrel.lab.torture.Torture;
 import io.kestrel.lab.torture.TortureOptions;
-import io.kestrel.lab.torture.load.Edition;
 import io.kestrel.lab.torture.load.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,13 +54,6 @@ public final class TortureCommand implements Callable<Integer> {
             paramLabel = "S",
             description = "Fixes the choice of faults and calls. Default: a new one.")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
-
-    @Option(
-            names = "--edition",
-            paramLabel = "E",
-            description =
-                    "The faults and calls that a seed draws from, of: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-    Edition edition = Edition.DEFAULT;
 
     @Option(names = "--nodes", paramLabel = "3|5", description = "The number of voters. Default: 3.")
     int nodes = 3;
@@ -139,9 +131,7 @@ public final class TortureCommand implements Callable<Integer> {
     }
 
     private Verdict run() throws IOException {
-        Set<Fault> faults = only.isEmpty() ? Fault.of(edition) : only;
-        if (!Fault.of(edition).containsAll(faults))
-            throw CommandFailure.invalid("Edition " + edition + " has only these faults: " + Fault.of(edition) + ".");
+        Set<Fault> faults = only.isEmpty() ? EnumSet.allOf(Fault.class) : only;
         if (nodes != 3 && nodes != 5) throw CommandFailure.invalid("--nodes must be 3 or 5.");
         if (replicas < 0 || replicas > 50) throw CommandFailure.invalid("--replicas must be from 0 to 50.");
         if (minutes < 0.01 || rate < 20)
@@ -157,7 +147,6 @@ public final class TortureCommand implements Callable<Integer> {
         var options = new TortureOptions(
                 dir,
                 Duration.ofMillis((long) (minutes * 60_000)),
-                edition,
                 seed,
                 nodes,
                 replicas,

@@ -2,7 +2,6 @@ package io.kestrel.lab.cli.torture;
 
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.Fault;
-import io.kestrel.lab.torture.load.Edition;
 import java.util.List;
 
 /** A mistake that real stores have made, the fault that brings it out, and the promise that it breaks. */
@@ -28,26 +27,19 @@ enum Bug {
             new Gutted("consensus.folder.Witness", "isIn", 1),
             new Gutted("consensus.rejoin.Rejoin", "raiseFloor")),
     NEW_LEADER_FORGETS_OPEN_MESSAGES(
-            Edition.V7,
-            Fault.LEADER_TRANSFER,
-            Promise.CONSUMERS_SKIP_NOTHING,
-            new Gutted("node.consumer.Dispatcher", "restore")),
+            Fault.LEADER_TRANSFER, Promise.CONSUMERS_SKIP_NOTHING, new Gutted("node.consumer.Dispatcher", "restore")),
 
     MESSAGES_WAIT_FOR_NOBODY(
-            Edition.V7,
             Fault.DELAY,
             Promise.CONSUMERS_KEEP_ORDER,
             new Gutted("node.consumer.OrderKeys", "join"),
             new Gutted("node.consumer.OrderKeys", "leave")),
 
     ANY_RECEIPT_WILL_DO(
-            Edition.V7,
-            Fault.DELAY,
-            Promise.STALE_RECEIPTS_ARE_DECLINED,
-            new Gutted("node.consumer.Dispatcher", "isCurrent", 1)),
+            Fault.DELAY, Promise.STALE_RECEIPTS_ARE_DECLINED, new Gutted("node.consumer.Dispatcher", "isCurrent", 1)),
 
     APPEND_IGNORES_ITS_RECEIPT(
-            Edition.V7, Fault.DELAY, Promise.ACKNOWLEDGED_ONCE, new Gutted("sequencer.flat.FlatGroup", "receipt")),
+            Fault.DELAY, Promise.ACKNOWLEDGED_ONCE, new Gutted("sequencer.flat.FlatGroup", "receipt")),
 
     FORGETS_KEYS(Fault.DELAY, Promise.ONCE, new Gutted("node.state.IndexHistory", "lookUp")),
     FILTER_MISSES_KEYS(
@@ -73,20 +65,13 @@ enum Bug {
             new Gutted("sequencer.Window", "balance"),
             new Gutted("sequencer.Window", "count")),
     EXPIRY_IGNORES_THE_PAYMENT(
-            Edition.V7,
-            Fault.DELAY,
-            Promise.FOLLOW_UP_IS_CONDITIONAL,
-            new Gutted("log.batch.FollowUpMessage", "writeCondition")),
+            Fault.DELAY, Promise.FOLLOW_UP_IS_CONDITIONAL, new Gutted("log.batch.FollowUpMessage", "writeCondition")),
 
     HOLD_EXPIRES_EARLY(
-            Edition.V7,
-            Fault.DELAY,
-            Promise.FOLLOW_UP_IS_NEVER_EARLY,
-            new Gutted("log.batch.FollowUpMessage", "afterMillis", 1)),
+            Fault.DELAY, Promise.FOLLOW_UP_IS_NEVER_EARLY, new Gutted("log.batch.FollowUpMessage", "afterMillis", 1)),
 
-    SUM_IGNORES_THE_WINDOW(
-            Edition.V7, Fault.SLOW_DISK, Promise.WITHIN_RULES, new Gutted("sequencer.Slice", "addAmount")),
-    DEADLINE_IS_IGNORED(Edition.V7, Fault.DELAY, Promise.WITHIN_LIMITS, new Gutted("sequencer.Sequencer", "stampWith")),
+    SUM_IGNORES_THE_WINDOW(Fault.SLOW_DISK, Promise.WITHIN_RULES, new Gutted("sequencer.Slice", "addAmount")),
+    DEADLINE_IS_IGNORED(Fault.DELAY, Promise.WITHIN_LIMITS, new Gutted("sequencer.Sequencer", "stampWith")),
     /** Each run's entry for a tag goes into its summary twice. */
     SUMMARY_IS_APPLIED_TWICE(
             Fault.POLITE_STOP,
@@ -151,7 +136,6 @@ enum Bug {
         }
     }
 
-    final Edition edition;
     final Fault broughtOutBy;
     final Promise breaks;
 
@@ -159,11 +143,6 @@ enum Bug {
     final List<Change> changes;
 
     Bug(Fault broughtOutBy, Promise breaks, Change... changes) {
-        this(Edition.V6, broughtOutBy, breaks, changes);
-    }
-
-    Bug(Edition edition, Fault broughtOutBy, Promise breaks, Change... changes) {
-        this.edition = edition;
         this.broughtOutBy = broughtOutBy;
         this.breaks = breaks;
         this.changes = List.of(changes);

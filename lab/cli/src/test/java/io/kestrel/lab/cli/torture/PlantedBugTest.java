@@ -57,7 +57,6 @@ class PlantedBugTest {
         var options = new TortureOptions(
                 folder,
                 length,
-                bug.edition,
                 seed,
                 3,
                 0,

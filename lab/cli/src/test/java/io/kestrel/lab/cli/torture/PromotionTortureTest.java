@@ -12,7 +12,7 @@ class PromotionTortureTest {
     @Test
     void replicasThatArePromotedUnderLoadKeepAllThatTheyServed() {
         String command =
-                "torture --edition v7 --minutes 0.05 --rate 100 --replicas 2 --faults leader_transfer,promotion --dir target/torture";
+                "torture --minutes 0.05 --rate 100 --replicas 2 --faults leader_transfer,promotion --dir target/torture";
 
         assertThat(FaultRun.assertPasses(command)).contains("faults that hit: promotion");
     }

@@ -22,7 +22,7 @@ class ShortTortureTest {
     @Test
     void consumersKeepTheirPromisesWhileLeadersComeAndGo() {
         String command =
-                "torture --edition v7 --minutes 0.25 --rate 200 --faults kill,leader_isolated,leader_transfer --dir target/torture";
+                "torture --minutes 0.25 --rate 200 --faults kill,leader_isolated,leader_transfer --dir target/torture";
 
         assertThat(FaultRun.assertPasses(command))
                 .containsPattern("appends with a receipt +[1-9]")

@@ -7,7 +7,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 
 /** Reads, counts, look-ups and statuses of every shape, from every node. */
-record Readers(Doors doors, Calls calls, Vocabulary words, Edition edition) {
+record Readers(Doors doors, Calls calls, Vocabulary words) {
     void anyErrand(Dice dice) {
         switch (dice.below(10)) {
             case 0 -> calls.askForStatus(doors.anyDirect(dice));

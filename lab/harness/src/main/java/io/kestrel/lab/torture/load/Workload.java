@@ -55,7 +55,6 @@ public final class Workload implements AutoCloseable {
     private final Vocabulary words = new Vocabulary();
     private final Readers readers;
     private final Buyers buyers;
-    private final Edition edition;
     /** For the harness's own thread only. */
     private final Dice dice;
 
@@ -75,14 +74,13 @@ public final class Workload implements AutoCloseable {
     private volatile boolean running = true;
     private volatile boolean lulled;
 
-    public Workload(List<Target> targets, Keyring keys, int rate, Edition edition, HistoryWriter history, Dice dice) {
+    public Workload(List<Target> targets, Keyring keys, int rate, HistoryWriter history, Dice dice) {
         this.history = history;
         this.dice = dice;
-        this.edition = edition;
         doors = new Doors(targets, keys, Math.clamp(rate / 15_000, 2, 8));
         calls = new Calls(doors, history);
-        readers = new Readers(doors, calls, words, edition);
-        buyers = new Buyers(doors, calls, words, readers, edition);
+        readers = new Readers(doors, calls, words);
+        buyers = new Buyers(doors, calls, words, readers);
     }
 
     /** @param rate appending errands a second */
@@ -104,13 +102,11 @@ public final class Workload implements AutoCloseable {
         }
         for (String node : doors.nodes())
             neverRead.add(doors.to(node, dice).handle().subscribe(Query.ALL, Position.START));
-        if (!hasLimits()) return;
         quotas = new Quotas(doors, calls, words, readers, history);
         pace(varied / 4, quotas::anyErrand);
         if (rate > 0) quotas.admins(this::goesOn, dice).forEach(admin -> spawn(errandsUnderWay, admin));
-        if (edition.includes(Edition.V3)) pace(RUSHES_PER_SECOND, quotas::rushALimit);
-        if (hasFollowUps()) pace(varied / 8, new Holds(calls, words, history)::raceAnExpiry);
-        if (!edition.includes(Edition.V7)) return;
+        pace(RUSHES_PER_SECOND, quotas::rushALimit);
+        pace(varied / 8, new Holds(calls, words, history)::raceAnExpiry);
         cards = new Cards(doors, calls, words, readers, history);
         chargeCards(varied / 8, cards);
         startConsumers(earlierEvents);
@@ -140,10 +136,6 @@ public final class Workload implements AutoCloseable {
         consumers.forEach(consumer -> consumer.record(end));
     }
 
-    private boolean hasFollowUps() {
-        return edition.includes(Edition.V7);
-    }
-
     /** The log must have stopped growing before it is read. A status is a moment old. */
     private void awaitFollowUps(Duration limit) {
         Patience.pause(QUIET);
@@ -157,10 +149,6 @@ public final class Workload implements AutoCloseable {
                                         && Holds.areOver(status))
                                 .join()));
         history.observe(Promise.FOLLOW_UPS_END, over, "no leader reported the end of all follow-ups after the load");
-    }
-
-    public boolean hasLimits() {
-        return edition.includes(Edition.V2);
     }
 
     public void add(Target target) {
@@ -259,7 +247,7 @@ public final class Workload implements AutoCloseable {
         Patience.within(limit, () -> errandsUnderWay.get() + workersUnderWay.get() == 0);
         calls.recordRemembered();
         history.record(offered());
-        if (hasFollowUps()) awaitFollowUps(limit);
+        awaitFollowUps(limit);
     }
 
     public void awaitSubscribers(Duration limit) {

@@ -37,7 +37,6 @@ public final class Machine {
     private final Path oldDisk;
     private Controls controls = Controls.SOUND;
     private long stoppedSince = RUNNING;
-    private boolean keepsSeals = true;
     private final Map<Path, Path> sealsLeftBehind = new HashMap<>();
     private boolean mayStopByItself;
     private Instant endedAt = Instant.MAX;
@@ -100,19 +99,12 @@ public final class Machine {
         return node.isAlive() && !node.isPaused();
     }
 
-    /** Every start is then like one after a reboot, as all were before there were seals. */
-    public Machine keepingSeals(boolean keeps) {
-        keepsSeals = keeps;
-        return this;
-    }
-
     public void start() {
         noticeCrash();
         if (node.isAlive()) return;
         history.record(new Fact.Started(id(), history.now()));
         mayStopByItself = false;
         if (!has(Ailment.FAILING_SYNC)) forgetMeeting(Ailment.FAILING_SYNC);
-        if (!keepsSeals) node.loseSeal();
         node.start();
         endedAt = Instant.MAX;
         noteRunning();

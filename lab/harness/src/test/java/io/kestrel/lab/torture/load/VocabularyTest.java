@@ -6,7 +6,7 @@ import io.kestrel.model.Event;
 import org.junit.jupiter.api.Test;
 
 class VocabularyTest {
-    /** Every edition shares these draws, so a change here would alter what recorded seeds send. */
+    /** A change here would alter what recorded seeds send. */
     @Test
     void aSeedDrawsTheSameEventsAndQueries() {
         var dice = new Dice(532271250);
