@@ -1,0 +1,72 @@
+# Entry format 6 and peer protocol 6: the outline
+
+**The problem.** Five changes need new bytes: elapsed time, retried follow-ups, pools and picks, erasures, and a salt under each batch's hash. A format
+can never be dropped once it is released, and each costs users an upgrade with no way back. So they share one, which may change until it is released.
+This outline keeps them out of each other's way. A part that is not built by the release is struck from it, and leaves no reserved code.
+
+| Part | Where it goes | State |
+|---|---|---|
+| Elapsed time | The rows `f` 6, `f` 7 and `e` (`DelayRow`). Due rows and consumers' delays are keyed by it. | Built |
+| Declined and retried follow-ups | The rows `f` 3, `f` 4 and `f` 5 (`DeclinedRows`) | Built |
+| Cursors | Nothing in the log: a history's id holds its base | Built |
+| Pools | Rows that begin with `p` | Planned |
+| What was picked | An `AppendPart`, flag 4 | Planned |
+| "None fits", and other refusals of a pick | Reasons 5, 6 and 7 of a closed key | Planned |
+| Erasures | Rows that begin with `x` | Planned |
+| The salt | 16 bytes at the start of the private section, in a batch whose header says 6 | Planned |
+
+First bytes of row keys that are taken: `c` (consumers), `e`, `f`, `p` and `x`.
+
+## Rules for every part
+
+- **Rows before new kinds of control record.** Rows are replicated, copied, audited and restored already, and are bounded by the disk. A new kind needs
+  its own code in the index, the digest, exports and salvage, and each of those is a place to forget it. Rules are records only because the serial step needs all of them.
+- **One test:** `writableFormat() >= EntryFormat.ELAPSED_TIME`. Nothing that `e82adefd` cannot read is written before that, in the log or beside it, and a
+  feature that needs it is refused until then.
+- **An export holds each part in words,** not as rows, so that an import can check it.
+- **New peer messages are protobuf.** A new service is asked only of a peer that agreed on protocol 6. No more fields are probed for with `hasMore`.
+- **What only runs beside `e82adefd`** lies in packages named `previous`.
+
+## Pools and picks
+
+    'p' 'd' name                  generation, rule, rows, tags          the pool, which points at one generation
+    'p' 'g' generation:8 page:4   rows of tags, about 64 KiB a page     a long row goes on in the next page
+
+A pool may have 200,000 tags, and a control record at most 128 KiB, so it is paged. Pages are written first and the pool's own row last. So a change of
+leader half way leaves the old pool whole, and pages that nothing points at, which the next leader removes. The generation is a counter in a row.
+
+    picked = requestDigest:16 tagCount tag*
+
+What commits is an ordinary append. But its key's content is the request as it was sent, which the stored events no longer show, and a resend must get the same
+`picked` after the pool has gone. So the part holds a digest of the request and the picked tags. It must leave data and metadata out, and compare those with the stored
+events as today: a digest of them would outlive an erasure. Deriving the tags from the events was the other option. It fails when an event that is not `perPicked` carries a pool's tag.
+
+## Erasures
+
+    'x' 'b' firstPosition:8       oldHash:16 newHash:16 salt:16 erased events, as a bitmap     one row for a batch, replaced by a later erasure of it
+    'x' 'n' number:8              time, token, events, how far it has been listed             one for a call, without its query
+
+Headers, chain hashes and lengths stay, and the row vouches for the changed body. It names the batch by its old hash, so it touches nothing in another history.
+The row is keyed by position, so a read finds its mask with one seek. The archive keeps these rows under `erasures/` too, since a restore to an earlier position lacks them.
+
+## The salt
+
+A batch's hash covers its plain content, so after an erasure anyone could test guesses at a short value against it. Each new batch therefore gets 16 random bytes
+under its hash. An erasure replaces them by their own hash, on which all nodes agree, and from which the old salt cannot be found.
+
+| Where | |
+|---|---|
+| In the header | It would move every offset that all formats share, and headers must not change at an erasure. |
+| In a control record | Records go into the index, which would keep the old salt. |
+| **At the start of the private section** | It is hashed already, never goes to a subscriber, and is rewritten with the body. |
+
+It costs 16 bytes a batch, which is 0.1% of the on-sale's. Two traps: imports are run on each voter apart and must give equal bytes, so they need a salt that
+is derived from a secret of that import; and a simulation must draw it from its seed. Batches of earlier formats stay guessable, which the guide must say.
+
+The salt is of no use without erasure, but cannot be added to old batches later. So it belongs in format 6 even if erasure is not built in time.
+
+## Protocol 6
+
+It differs from 5 only by new services, so far. The rebuilt append path will add its own: a bundle to the leader and to a witness, the witness's findings, and the window of
+bundles. While a voter speaks only 5, fronts and the leader must still exchange today's bundles and confirmations. That adapter belongs in `previous`, and must feed the
+one new path. It must not keep the old path alive.
