@@ -86,8 +86,8 @@ paths:
               additionalProperties: false
               properties:
                 query: {$ref: "#/components/schemas/Query"}
-                after: {$ref: "#/components/schemas/Position"}
-                before: {$ref: "#/components/schemas/Position"}
+                after: {$ref: "#/components/schemas/Cursor"}
+                before: {$ref: "#/components/schemas/Cursor"}
                 limit: {type: integer, format: int64, minimum: 0}
                 backwards: {type: boolean}
                 newest: {type: boolean, description: Return only the type and position of the newest match.}
@@ -97,7 +97,7 @@ paths:
                   items: {$ref: "#/components/schemas/Selection"}
                 wholeAppends: {type: boolean, description: Gives each event `lastOfAppend`.}
                 consistency: {$ref: "#/components/schemas/Consistency"}
-                atLeast: {$ref: "#/components/schemas/Position"}
+                atLeast: {$ref: "#/components/schemas/Cursor"}
       responses:
         "200":
           description: The matches, or for `queries` one result each.
@@ -147,7 +147,7 @@ paths:
       parameters:
         - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
-        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
+        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
       responses:
         "200":
           description: Its positions, if it was committed by `head`, or why it is closed.
@@ -161,7 +161,9 @@ paths:
                   declined: {$ref: "#/components/schemas/Declined"}
                   first: {$ref: "#/components/schemas/Position"}
                   last: {$ref: "#/components/schemas/Position"}
+                  lastCursor: {$ref: "#/components/schemas/Cursor"}
                   head: {$ref: "#/components/schemas/Position"}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/subscribe:
     get:
@@ -171,12 +173,12 @@ paths:
         The token may also be in the cookie `kestrel-token`. With `Accept: text/event-stream` or a `Last-Event-ID`, a
         refusal is not 503, but a stream that ends after a `retry:` line.
       parameters:
-        - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
         - {name: query, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
         - {name: history, in: query, description: The one that `after` belongs to., schema: {type: string, format: uuid}}
         - {name: progress, in: query, schema: {enum: [comments, events], default: comments}}
         - {name: wholeAppends, in: query, description: Gives each event `lastOfAppend`., schema: {type: boolean}}
-        - {name: Last-Event-ID, in: header, description: "An event's id, or a position. It overrides `after`.", schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: "An event's id, or a cursor. It overrides `after`.", schema: {type: string}}
       responses:
         "200":
           description: Server-sent events. Each has HISTORY:POSITION as `id` and a StoredEvent as `data`.
@@ -191,7 +193,7 @@ paths:
         - {name: tag, in: query, description: Only the rules that cover this tag., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}}
         - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
-        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
+        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
       responses:
         "200":
           description: The rules.
@@ -204,6 +206,7 @@ paths:
                   rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
                   truncated: {type: boolean, description: "`limit` cut the list short."}
                   head: {$ref: "#/components/schemas/Position"}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/rules/{name}:
     parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}]
@@ -212,7 +215,7 @@ paths:
       summary: One rule
       parameters:
         - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
-        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Position"}}
+        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
       responses:
         "200":
           description: The rule.
@@ -362,7 +365,7 @@ paths:
       operationId: listParked
       summary: The oldest thousand parked messages after a position
       parameters:
-        - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}}
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
         - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
       responses:
         "200":
@@ -378,6 +381,7 @@ paths:
                       type: object
                       properties:
                         position: {$ref: "#/components/schemas/Position"}
+                        cursor: {$ref: "#/components/schemas/Cursor"}
                         last: {$ref: "#/components/schemas/Position"}
                         attempts: {type: integer}
                         error: {type: string}
@@ -388,7 +392,7 @@ paths:
       operationId: replay
       summary: Deliver one parked message again, or without a position all
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
-      requestBody: {content: {application/json: {schema: {type: object, additionalProperties: false, properties: {position: {$ref: "#/components/schemas/Position"}}}}}}
+      requestBody: {content: {application/json: {schema: {type: object, additionalProperties: false, properties: {position: {$ref: "#/components/schemas/Cursor"}}}}}}
       responses:
         "200": {$ref: "#/components/responses/Unparked"}
         default: {$ref: "#/components/responses/Failure"}
@@ -400,7 +404,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false, required: [position], properties: {position: {$ref: "#/components/schemas/Position"}}}}}
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [position], properties: {position: {$ref: "#/components/schemas/Cursor"}}}}}
       responses:
         "200": {$ref: "#/components/responses/Unparked"}
         default: {$ref: "#/components/responses/Failure"}
@@ -430,6 +434,7 @@ paths:
                         missingAt: {type: array, description: The first ten., items: {$ref: "#/components/schemas/Position"}}
                   checked: {type: integer, format: int64, description: How many tags this page looked at.}
                   head: {$ref: "#/components/schemas/Position"}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
                   resumeAfter: {type: string, description: Absent on the last page.}
         default: {$ref: "#/components/responses/Failure"}
   /v1/status:
@@ -502,6 +507,7 @@ paths:
                         version: {type: integer}
                         state: {type: string, enum: [live, building, stopped, silent]}
                         position: {type: integer}
+                        cursor: {$ref: "#/components/schemas/Cursor"}
                         lagEvents: {type: integer}
                         lagSeconds: {type: number}
                         instances: {type: integer}
@@ -621,7 +627,7 @@ components:
   responses:
     RuleChanged:
       description: The change holds for every append after this position.
-      content: {application/json: {schema: {type: object, properties: {position: {$ref: "#/components/schemas/Position"}}}}}
+      content: {application/json: {schema: {type: object, properties: {position: {$ref: "#/components/schemas/Position"}, cursor: {$ref: "#/components/schemas/Cursor"}}}}}
     ConsumerChanged:
       description: "`changed` is false if all was as asked for already."
       content: {application/json: {schema: {type: object, properties: {changed: {type: boolean}}}}}
@@ -640,7 +646,8 @@ components:
         409 if an operator's request was rejected.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
   schemas:
-    Position: {type: integer, format: int64, minimum: 0, description: "Events are numbered from 1. `after` and `before` are exclusive."}
+    Position: {type: integer, format: int64, minimum: 0, description: "Events are numbered from 1. A restore or a vouch may give a position to another event."}
+    Cursor: {type: integer, format: int64, minimum: 0, description: "Names one event in every history. Answers give it beside a position. Requests take it, or a position if they name the history. `after` and `before` are exclusive."}
     Name: {type: string, minLength: 1, description: "At most 1,024 bytes of UTF-8."}
     Consistency: {enum: [fresh, any], description: "The default is fresh, unless `atLeast` is given."}
     Event:
@@ -659,6 +666,7 @@ components:
       required: [position, timestamp]
       properties:
         position: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         timestamp: {type: string, format: date-time}
         writer: {type: string, description: "The name of the token that appended it, if there was one."}
         lastOfAppend: {type: boolean, description: "With `wholeAppends`: no later event of its append matches the query."}
@@ -667,10 +675,10 @@ components:
       additionalProperties: false
       properties:
         query: {$ref: "#/components/schemas/Query"}
-        after: {$ref: "#/components/schemas/Position"}
-        before: {$ref: "#/components/schemas/Position"}
+        after: {$ref: "#/components/schemas/Cursor"}
+        before: {$ref: "#/components/schemas/Cursor"}
         consistency: {$ref: "#/components/schemas/Consistency"}
-        atLeast: {$ref: "#/components/schemas/Position"}
+        atLeast: {$ref: "#/components/schemas/Cursor"}
     Query:
       description: An item matches an event of any of its types that has all of its tags. With no items, everything matches.
       type: object
@@ -694,7 +702,7 @@ components:
         required: [query]
         properties:
           query: {$ref: "#/components/schemas/Query"}
-          after: {$ref: "#/components/schemas/Position"}
+          after: {$ref: "#/components/schemas/Cursor"}
           tolerate: {type: integer, format: int64, minimum: 0, default: 0}
     Limit:
       description: >
@@ -715,12 +723,13 @@ components:
       properties:
         name: {$ref: "#/components/schemas/RuleName"}
         query: {$ref: "#/components/schemas/Query"}
-        after: {$ref: "#/components/schemas/Position"}
+        after: {$ref: "#/components/schemas/Cursor"}
         orderBy: {type: string, description: A message waits for earlier ones on each of its tags that begin with this.}
         maxAttempts: {type: integer, minimum: 1, maximum: 1000000, default: 5}
         ackWithinMillis: {type: integer, minimum: 10, maximum: 86400000, default: 30000}
         strict: {type: boolean, description: Whether a parked message goes on holding up the later ones on its tags.}
         position: {type: integer, format: int64, readOnly: true, description: Every message through here is settled.}
+        cursor: {type: integer, format: int64, readOnly: true, description: That of `position`.}
         lagEvents: {type: integer, format: int64, readOnly: true, description: How many matching events are left.}
         lagMillis: {type: integer, format: int64, readOnly: true, description: The age of the oldest of those.}
         counting: {type: boolean, readOnly: true, description: Stands in place of the two lags while a costly query's events are being counted.}
@@ -756,6 +765,7 @@ components:
         balance: {type: integer, format: int64, description: "At `position`, without the declined events."}
         atMost: {type: integer, format: int64}
         position: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         duplicate: {type: boolean, description: "The key was closed before, for this reason."}
     Append:
       type: object
@@ -792,6 +802,7 @@ components:
       properties:
         first: {$ref: "#/components/schemas/Position"}
         last: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         duplicate: {type: boolean}
     Explanation:
       type: object
@@ -805,6 +816,7 @@ components:
             committed: {type: boolean}
             first: {$ref: "#/components/schemas/Position"}
             last: {$ref: "#/components/schemas/Position"}
+            lastCursor: {$ref: "#/components/schemas/Cursor"}
             declined: {$ref: "#/components/schemas/Declined"}
         receipt: {type: object, description: For an append with `ack`., required: [holds], properties: {holds: {type: boolean}}}
         clauses:
@@ -816,7 +828,7 @@ components:
             properties:
               holds: {type: boolean}
               matches: {type: integer, format: int64}
-              after: {$ref: "#/components/schemas/Position"}
+              after: {$ref: "#/components/schemas/Cursor"}
               tolerate: {type: integer, format: int64}
         deadline:
           type: object
@@ -838,6 +850,7 @@ components:
               missingAmount: {type: boolean}
               atMost: {type: integer, format: int64}
         head: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
     GroupResult:
       type: object
       required: [results]
@@ -850,8 +863,8 @@ components:
       additionalProperties: false
       properties:
         query: {$ref: "#/components/schemas/Query"}
-        after: {$ref: "#/components/schemas/Position"}
-        before: {$ref: "#/components/schemas/Position"}
+        after: {$ref: "#/components/schemas/Cursor"}
+        before: {$ref: "#/components/schemas/Cursor"}
         limit: {type: integer, format: int64, minimum: 0}
         backwards: {type: boolean}
         count: {type: boolean, description: Return only the number of matches.}
@@ -870,8 +883,10 @@ components:
           required: [position, type]
           properties:
             position: {$ref: "#/components/schemas/Position"}
+            cursor: {$ref: "#/components/schemas/Cursor"}
             type: {type: string}
         head: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
     Failure:
       allOf: [{$ref: "#/components/schemas/Declined"}]
       required: [error, message]
@@ -880,6 +895,7 @@ components:
         message: {type: string}
         clause: {type: integer, description: "conflict: the broken clause, counted from 0."}
         position: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         member: {type: integer, description: "conflict: the earlier member of the group that failed."}
         missed: {$ref: "#/components/schemas/Matches"}
         retryAfterMillis: {type: integer, description: "refused: when to try again."}
@@ -889,7 +905,7 @@ components:
         earlier:
           description: "key_reused, for a lone append: where the key's own events are."
           type: object
-          properties: {first: {$ref: "#/components/schemas/Position"}, last: {$ref: "#/components/schemas/Position"}}
+          properties: {first: {$ref: "#/components/schemas/Position"}, last: {$ref: "#/components/schemas/Position"}, cursor: {$ref: "#/components/schemas/Cursor"}}
     Status:
       type: object
       required: [node, role, ready, head]
@@ -899,6 +915,7 @@ components:
         ready: {type: boolean}
         leader: {type: [string, "null"]}
         head: {$ref: "#/components/schemas/Position"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
         term: {type: integer, format: int64}
         history: {type: [string, "null"], format: uuid}
         ancestors:
@@ -916,6 +933,7 @@ components:
               sharedThrough: {$ref: "#/components/schemas/Position"}
               followers: {enum: [nobody, readers, everyone], description: Who may carry on with no position beyond `sharedThrough`.}
               sameCluster: {type: boolean, description: False across a restore whose parent was not declared dead.}
+              forgotten: {type: boolean, description: "This node has --forget-history for it, or for a later one."}
         waitingFor: {type: [string, "null"]}
         members:
           type: array

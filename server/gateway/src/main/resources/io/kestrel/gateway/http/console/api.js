@@ -7,19 +7,31 @@ const TIMEOUT_MILLIS = 8000;
 /** Why each path has turned the present token away. The sign-in form shows while there is any. */
 const refusals = new Map();
 
+/** The history that the page's positions belong to: that of its first answer. */
+let pinned = null;
+
 /** A body that is a string is sent as it is. If an optional call is refused, the page does not ask for another token. */
 export async function call(path, body, { optional = false } = {}) {
+  // The page reads by position. A pasted append goes as its application would send it, with cursors.
+  const pins = path === "v1/read";
+  if (pins && !pinned) await call("v1/status", undefined, { optional: true }).catch(() => null);
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: typeof body === "string" ? body : JSON.stringify(body),
     // No token has other characters, and with those fetch would fail as if the node were down.
-    headers: token ? { Authorization: `Bearer ${token.replace(/[^ -~]/g, "?")}` } : {},
+    headers: {
+      ...(token ? { Authorization: `Bearer ${token.replace(/[^ -~]/g, "?")}` } : {}),
+      ...(pins && pinned ? { "Kestrel-History": pinned } : {}),
+    },
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
   const answer = await response.json().catch(() => {
     throw new Error(`Something other than the node has answered, with status ${response.status}.`);
   });
+  pinned ??= response.headers.get("Kestrel-History");
+  // The cluster has gone on in another history, where the positions on show may be other events.
+  if (answer.kind === "other_history" && answer.field === "history") location.reload();
   const refusal =
     response.status === 403 && answer.field === "authorization" ? `That token is not enough: ${answer.message}`
     : response.status !== 401 ? null

@@ -6,7 +6,7 @@ import { byId, isSelected, redraw, whole } from "./dom.js";
 import { rulesCovering, tagHistory } from "./history.js";
 import { go } from "./links.js";
 import { asOneName, loneTag, parseQuery } from "./query.js";
-import { SEEK_HINTS, parsePosition, seek } from "./seek.js";
+import { LAST_POSITION, SEEK_HINTS, parsePosition, seek } from "./seek.js";
 import { eventTable } from "./table.js";
 
 const PAGE = 25;
@@ -102,9 +102,9 @@ async function firstPage(query, parameters) {
   const found = await seek(parameters, query);
   const [from, forwards] =
     found ? [found.around, FROM_SOUGHT_ONWARDS]
-    : parameters.after ? [parsePosition(parameters.after) + 1, PAGE]
-    : parameters.before ? [Math.max(1, parsePosition(parameters.before)), 0]
-    : [Number.MAX_SAFE_INTEGER, 0];
+    : parameters.after ? [(await parsePosition(parameters.after)) + 1, PAGE]
+    : parameters.before ? [Math.max(1, await parsePosition(parameters.before)), 0]
+    : [LAST_POSITION, 0];
   const queries = [{ query, after: from - 1, limit: forwards }, { query, before: from, limit: PAGE - forwards, backwards: true }];
   const { results: [newer, older], head } = await call("v1/read", { queries, consistency: "any", atLeast: found?.atLeast });
   return { events: [...newer.events.reverse(), ...older.events], hasNewer: newer.truncated, hasOlder: older.truncated, head, found };

@@ -5,6 +5,8 @@ import { whole } from "./dom.js";
 
 export const SEEK_HINTS = { position: "41", key: "order-17", time: "2027-01-04 15:00 (UTC)" };
 
+export const LAST_POSITION = 2 ** 50 - 1;
+
 const TIME = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:([+-]\d\d):?(\d\d)?|Z|UTC|\(UTC\))?$/;
 
 /**
@@ -12,15 +14,20 @@ const TIME = /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? ?(?:([+
  * page must reach, and what to tell the user. Null if the address seeks nothing.
  */
 export async function seek({ position, key, time }, query) {
-  if (position) return seekPosition(parsePosition(position));
+  if (position) return seekPosition(await parsePosition(position));
   if (key) return seekKey(key);
   return time ? seekTime(parseTime(time), query) : null;
 }
 
-export function parsePosition(text) {
+/** A number above all positions is a cursor, as applications store them. */
+export async function parsePosition(text) {
   const digits = text.replace(/[,_\s]/g, "");
-  if (!/^\d{1,15}$/.test(digits)) throw new Error("A position is a whole number, such as 41.");
-  return Number(digits);
+  const number = Number(digits);
+  if (!/^\d+$/.test(digits) || !Number.isSafeInteger(number)) throw new Error("A position is a whole number, such as 41.");
+  if (number <= LAST_POSITION) return number;
+  const [event] = (await read({ before: number + 1, backwards: true, limit: 1 })).events;
+  if (event?.cursor !== number) throw new Error(`No event on this node has the cursor ${digits}.`);
+  return event.position;
 }
 
 async function seekPosition(position) {

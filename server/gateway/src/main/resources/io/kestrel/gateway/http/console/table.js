@@ -45,9 +45,9 @@ function contents(event, opened) {
   return details;
 }
 
-function unfolded({ id, writer, metadata = {} }, text) {
+function unfolded({ position, cursor, id, writer, metadata = {} }, text) {
   const facts = [
-    ...Object.entries({ id, writer }).filter(([, value]) => value),
+    ...Object.entries({ cursor: cursor > position && String(cursor), id, writer }).filter(([, value]) => value),
     ...Object.entries(metadata).map(([name, value]) => [`metadata.${name}`, value]),
   ];
   return [
