@@ -164,6 +164,13 @@ groups:
         annotations:
           summary: "Follow-ups have been due for over a minute. Does the cluster commit?"
 
+      - alert: KestrelFollowUpsDeclined
+        # The most of any node, since one that is cut off has not heard of the latest.
+        expr: max by (job) (kestrel_follow_ups_unsettled) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Rules have declined {{ $value }} follow-ups, whose seats may stay held. Retry or dismiss them: see `kestrel follow-up declined`."
+
       - alert: KestrelViewNotRunning
         expr: max by (job, view, version) (kestrel_view_running and on (job, instance) kestrel_has_leader == 1) == 0
         for: 2m

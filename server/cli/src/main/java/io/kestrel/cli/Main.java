@@ -15,6 +15,7 @@ import io.kestrel.cli.remote.AbandonCommand;
 import io.kestrel.cli.remote.AppendCommand;
 import io.kestrel.cli.remote.ConfirmClockCommand;
 import io.kestrel.cli.remote.ConsumerCommand;
+import io.kestrel.cli.remote.FollowUpCommand;
 import io.kestrel.cli.remote.InitCommand;
 import io.kestrel.cli.remote.MemberCommand;
 import io.kestrel.cli.remote.ReadCommand;
@@ -82,6 +83,7 @@ public final class Main {
             StatusCommand.class,
             TopCommand.class,
             RuleCommand.class,
+            FollowUpCommand.class,
             ConsumerCommand.class,
             MemberCommand.class,
             ConfirmClockCommand.class,

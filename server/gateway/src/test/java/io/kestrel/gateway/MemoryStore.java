@@ -41,6 +41,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.DryRun;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.FollowUps;
 import io.kestrel.node.api.IndexAccess;
 import io.kestrel.node.api.PingResponse;
 import io.kestrel.node.api.Snapshot;
@@ -398,6 +399,11 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
         return CompletableFuture.failedFuture(new UnsupportedOperationException("rules"));
+    }
+
+    @Override
+    public FollowUps followUps() {
+        throw new UnsupportedOperationException("follow-ups");
     }
 
     @Override

@@ -13,6 +13,9 @@ import io.kestrel.model.Verification;
 import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.FollowUps;
+import io.kestrel.node.commit.Appends;
+import io.kestrel.node.declined.NodeFollowUps;
 import io.kestrel.node.read.LogExport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +70,14 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     @Override
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
         return runtime.get().store().reads().checkRule(rule, afterTag, caller);
+    }
+
+    @Override
+    public FollowUps followUps() {
+        NodeRuntime current = runtime.get();
+        Appends appends = current.store().appends();
+        return new NodeFollowUps(
+                current.store().reads(), current.state().applied(), appends.forecasts(), appends::append);
     }
 
     @Override

@@ -136,6 +136,12 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Admin/CheckRule | scoped | rule:{name:'a',tagPrefix:'fan:',taken:'MailSent',returned:'$READ'}
             GET /v1/top | closed |
             kestrel.v1.Admin/Top | closed |
+            kestrel.v1.Admin/ListDeclinedFollowUps | closed |
+            kestrel.v1.Admin/RetryFollowUp | closed | position:1
+            kestrel.v1.Admin/DismissFollowUp | closed | position:1
+            GET /v1/declined-follow-ups | closed |
+            POST /v1/declined-follow-ups/retry | closed | {position:1}
+            POST /v1/declined-follow-ups/dismiss | closed | {position:1}
             kestrel.v1.Admin/Init | closed |
             kestrel.v1.Admin/AddVoter | closed |
             kestrel.v1.Admin/ReplaceVoter | closed |

@@ -89,8 +89,9 @@ class TokensTest extends SecureProcessTest {
         for (Grant grant : List.of(Grant.READ, Grant.APPEND)) {
             ManagedChannel channel = channel(secrets().secret(grant));
             for (String method : methods) {
-                boolean forAdmins = (method.contains("Admin/") && !method.matches(".*/(Status|Top)"))
-                        || method.matches(".*Consumers/(Put|Delete|Replay|Discard)");
+                boolean forAdmins =
+                        (method.contains("Admin/") && !method.matches(".*/(Status|Top|ListDeclinedFollowUps)"))
+                                || method.matches(".*Consumers/(Put|Delete|Replay|Discard)");
                 boolean forbidden = forAdmins
                         || (method.matches(".*/(Append|Abandon|Receive|Confirm|Ack|Nack)") && grant == Grant.READ);
                 Status.Code code = call(channel, method);
@@ -131,7 +132,8 @@ class TokensTest extends SecureProcessTest {
         for (String route : routes) {
             assertThat(codeOf(route, null)).as(route).isEqualTo(401);
             assertThat(codeOf(route, Token.newSecret())).as(route).isEqualTo(401);
-            boolean forAdmins = route.contains("/admin/") || route.matches("(PUT|DELETE) .*|.*/(replay|discard)");
+            boolean forAdmins =
+                    route.contains("/admin/") || route.matches("(PUT|DELETE) .*|.*/(replay|discard|retry|dismiss)");
             boolean writes = route.matches(".*/(append|group|abandon|receive|confirm|ack|nack)");
             assertThat(codeOf(route, reader) == 403)
                     .as("%s is closed to readers", route)

@@ -24,13 +24,13 @@ final class ChangeKey {
     String given;
 
     /** @param rule null to remove it */
-    Position settle(Admin admin, String name, @Nullable Rule rule) {
-        var change = new RuleChange(name, rule, Objects.requireNonNullElseGet(given, Keys::next));
+    Position settle(Admin admin, String name, @Nullable Rule rule, boolean force) {
+        var change = new RuleChange(name, rule, Objects.requireNonNullElseGet(given, Keys::next), force);
         Position position;
         // A key that is given may have been sent by an earlier command.
         var mayHaveBeenSent = new AtomicBoolean(given != null);
         try {
-            position = admin.change(change, () -> mayHaveBeenSent.set(true));
+            position = send(admin, change, () -> mayHaveBeenSent.set(true));
         } catch (UnavailableException e) {
             if (!mayHaveBeenSent.get())
                 throw new CommandFailure(
@@ -47,6 +47,17 @@ final class ChangeKey {
                             .formatted(position, name));
         }
         return position;
+    }
+
+    /** Millions of pending follow-ups take longer to check than one call may. */
+    private static Position send(Admin admin, RuleChange change, Runnable beforeSending) {
+        while (true) {
+            try {
+                return admin.change(change, beforeSending);
+            } catch (UnavailableException e) {
+                if (!String.valueOf(e.getMessage()).contains(RuleChange.STILL_CHECKING)) throw e;
+            }
+        }
     }
 
     private static boolean isInForce(Admin admin, RuleChange change) {

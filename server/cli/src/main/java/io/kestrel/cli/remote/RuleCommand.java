@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -68,12 +69,14 @@ public final class RuleCommand {
     void set(
             @Parameters(paramLabel = "NAME", description = "Letters, digits and . _ : -") String name,
             @Mixin RuleOptions options,
+            @Option(names = "--force", description = "Set it although it would decline pending follow-ups.")
+                    boolean force,
             @Mixin ChangeKey key,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
         Rule rule = options.toRule(name);
         try (KestrelClient client = connection.open()) {
-            Position position = key.settle(client.admin(), name, rule);
+            Position position = key.settle(client.admin(), name, rule, force);
             output.result(
                     () -> "%s holds for every append after position %s.".formatted(name, position),
                     () -> toJson(rule).put("position", position.value()));
@@ -92,7 +95,7 @@ public final class RuleCommand {
         try (KestrelClient client = connection.open()) {
             boolean existed =
                     client.admin().rules().stream().anyMatch(rule -> rule.name().equals(name));
-            Position position = key.settle(client.admin(), name, null);
+            Position position = key.settle(client.admin(), name, null, false);
             output.result(
                     () -> existed
                             ? "%s is removed, as of position %s.".formatted(name, position)
@@ -104,7 +107,7 @@ public final class RuleCommand {
     @Command(
             sortOptions = false,
             description = {
-                "List the tags whose balance is above a rule's limit, or below zero. For a rule that sums, also list the events that lack an amount.",
+                "List the tags whose balance is above a rule's limit, or below zero. For a rule that sums, also list the events that lack an amount. Then list the pending follow-ups that it would decline.",
                 "It checks the named rule, or else all. To try a rule before you set it, give the options of 'set'."
             },
             footer = "%nExit codes:%n  0 nothing was found, 1 something was, 2 invalid, 4 unavailable")
@@ -125,10 +128,11 @@ public final class RuleCommand {
             var checked = new AtomicLong();
             var broken = new AtomicLong();
             var missing = new AtomicLong();
+            var atRisk = new AtomicLong();
             Map<Rule, Long> tagsByRule = new LinkedHashMap<>();
             Progress.during(
-                    () -> rules.forEach(rule ->
-                            tagsByRule.put(rule, checkEveryPage(admin, rule, checked, broken, missing, output))),
+                    () -> rules.forEach(rule -> tagsByRule.put(
+                            rule, checkEveryPage(admin, rule, checked, broken, missing, atRisk, output))),
                     output,
                     () -> "checked %,d tags".formatted(checked.get()));
             var unused = new UnusedNames(client, output);
@@ -140,13 +144,21 @@ public final class RuleCommand {
                     .formatted(rules.size(), checked.get(), broken.get()));
             if (missing.get() > 0)
                 output.note("Events without an amount, which count as zero: %,d.".formatted(missing.get()));
-            return broken.get() + missing.get() == 0 ? ExitCode.OK : ExitCode.FAILED;
+            if (atRisk.get() > 0)
+                output.note("Pending follow-ups that would be declined: %,d.".formatted(atRisk.get()));
+            return broken.get() + missing.get() + atRisk.get() == 0 ? ExitCode.OK : ExitCode.FAILED;
         }
     }
 
     /** Returns how many tags the rule covers. */
     private static long checkEveryPage(
-            Admin admin, Rule rule, AtomicLong checked, AtomicLong broken, AtomicLong missing, Output output) {
+            Admin admin,
+            Rule rule,
+            AtomicLong checked,
+            AtomicLong broken,
+            AtomicLong missing,
+            AtomicLong atRisk,
+            Output output) {
         long checkedBefore = checked.get();
         String after = "";
         do {
@@ -158,6 +170,14 @@ public final class RuleCommand {
                 if (!rule.isInRange(found.balance())) broken.incrementAndGet();
                 missing.addAndGet(found.missingAmounts());
             }
+            for (RuleViolations.AtRisk followUp : page.followUps())
+                output.result(
+                        () -> "%s: would decline the follow-up of position %s, since %s"
+                                .formatted(rule.name(), followUp.position(), EventFormat.printable(followUp.reason())),
+                        () -> json().put("rule", rule.name())
+                                .put("followUp", followUp.position().value())
+                                .put("reason", followUp.reason()));
+            atRisk.addAndGet(page.followUps().size());
             checked.addAndGet(page.checked());
             after = page.resumeAfter();
         } while (!after.isEmpty() && !output.isClosed());

@@ -119,7 +119,11 @@ public final class StatusCommand implements Callable<Integer> {
                 .toList();
         if (counts.stream().allMatch(count -> count.startsWith("0 "))) return "";
         return "\n\nFollow-ups: " + String.join(", ", counts) + "."
-                + (totals.get("lastDeclined") instanceof String last ? "\n" + EventFormat.printable(last) + "." : "");
+                + (totals.get("lastDeclined") instanceof String last ? "\n" + EventFormat.printable(last) + "." : "")
+                + (totals.get("unsettled") instanceof Number open && open.longValue() > 0
+                        ? "\nNeither retried nor dismissed: %,d. See 'kestrel follow-up declined'."
+                                .formatted(open.longValue())
+                        : "");
     }
 
     private static String diskFullIn(NodeStatus status) {

@@ -144,6 +144,11 @@ final class Requests {
         http("PUT", "/v1/rules/wide", "widest", Kept.WAITING, Bodies.json(Shapes.WIDEST_RULE));
         http("GET", "/v1/rules/wide", "", Kept.WAITING, "");
         http("DELETE", "/v1/rules/wide", "", Kept.WAITING, "");
+        for (String step : List.of("ListDeclinedFollowUps", "RetryFollowUp", "DismissFollowUp"))
+            least(ADMIN + step, Kept.WAITING);
+        http("GET", "/v1/declined-follow-ups", "", Kept.WAITING, "");
+        for (String step : List.of("retry", "dismiss"))
+            http("POST", "/v1/declined-follow-ups/" + step, "", Kept.WAITING, "{\"position\":1}");
     }
 
     private void operations() {

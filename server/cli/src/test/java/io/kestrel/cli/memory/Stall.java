@@ -12,6 +12,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
+import io.kestrel.node.api.FollowUps;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.Wire;
@@ -46,6 +47,9 @@ final class Stall implements InstantSource {
             "survey",
             "top",
             "checkRule",
+            "declined",
+            "retry",
+            "dismiss",
             "changeRule");
 
     private final AtomicInteger calls = new AtomicInteger();
@@ -93,6 +97,8 @@ final class Stall implements InstantSource {
     }
 
     private Object call(Object node, Method method, Object[] arguments) throws ReflectiveOperationException {
+        if (method.getReturnType() == FollowUps.class)
+            return around(FollowUps.class, (FollowUps) method.invoke(node, arguments));
         if (method.getReturnType() != CompletableFuture.class) return method.invoke(node, arguments);
         try {
             if (over.isDone()) return method.invoke(node, arguments);

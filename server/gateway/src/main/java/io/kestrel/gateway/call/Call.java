@@ -370,10 +370,18 @@ public final class Call {
     public RuleViolations checkRule(Administration admin, Rule rule, String afterTag) {
         Limits.validate(RuleChange.set(rule));
         ScopeCheck.require(permit, rule);
-        return (permit.readsEverything()
-                        ? admin.checkRule(rule, afterTag, caller)
-                        : admission.store().checkRuleOnCountedTags(rule, afterTag, caller))
-                .join();
+        return followUps(admin)
+                .check(
+                        rule,
+                        afterTag,
+                        () -> (permit.readsEverything()
+                                        ? admin.checkRule(rule, afterTag, caller)
+                                        : admission.store().checkRuleOnCountedTags(rule, afterTag, caller))
+                                .join());
+    }
+
+    public FollowUpCalls followUps(Administration admin) {
+        return new FollowUpCalls(admin.followUps(), permit, numbering(), caller);
     }
 
     public ReadResult read(Read read) {

@@ -112,7 +112,7 @@ final class ScopeCheck {
         return group.types(item) > 0;
     }
 
-    private static InvalidRequestException notAppendable(Permit permit, String field, String type) {
+    static InvalidRequestException notAppendable(Permit permit, String field, String type) {
         return permit.forbid(
                 field,
                 "include a " + type + ", and this token appends "

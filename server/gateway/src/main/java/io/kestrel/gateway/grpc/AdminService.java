@@ -6,10 +6,12 @@ import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Position;
 import io.kestrel.model.Vouch;
 import io.kestrel.node.api.Administration;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.DeclinedWire;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
@@ -63,7 +65,19 @@ final class AdminService {
                 .unary(
                         AdminGrpc.getCheckRuleMethod(),
                         (request, call) -> RuleWire.toWire(
-                                call.checkRule(admin, RuleWire.fromWire(request.getRule()), request.getAfter())));
+                                call.checkRule(admin, RuleWire.fromWire(request.getRule()), request.getAfter())))
+                .unary(
+                        AdminGrpc.getListDeclinedFollowUpsMethod(),
+                        (request, call) ->
+                                DeclinedWire.toWire(call.followUps(admin).declined(Position.of(request.getAfter()))))
+                .unary(
+                        AdminGrpc.getRetryFollowUpMethod(),
+                        (request, call) -> DeclinedWire.toWire(
+                                call.followUps(admin).retry(Position.of(request.getPosition()), request.getForce())))
+                .unary(
+                        AdminGrpc.getDismissFollowUpMethod(),
+                        (request, call) ->
+                                DeclinedWire.toWire(call.followUps(admin).dismiss(Position.of(request.getPosition()))));
     }
 
     private static AdminWire.BatchPage batches(

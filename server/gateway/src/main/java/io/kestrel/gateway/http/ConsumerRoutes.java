@@ -123,16 +123,20 @@ final class ConsumerRoutes {
             try {
                 outcome = change.apply(request, calls);
             } catch (UnavailableException unsettled) {
-                // It may have reached the log, so a 503 would promise too much.
-                HttpAnswers.sendError(
-                        response,
-                        HttpResponseStatus.GATEWAY_TIMEOUT,
-                        "unknown",
-                        unsettled.getMessage() + "; send the same request again");
+                sendUnknown(response, unsettled);
                 return;
             }
             response.json(out -> out.object(() -> outcome.forEach(out::field)));
         };
+    }
+
+    /** The change may have reached the log, so a 503 would promise too much. */
+    static void sendUnknown(Response response, UnavailableException unsettled) {
+        HttpAnswers.sendError(
+                response,
+                HttpResponseStatus.GATEWAY_TIMEOUT,
+                "unknown",
+                unsettled.getMessage() + "; send the same request again");
     }
 
     private static <T> void sendList(Response response, String field, List<T> items, BiConsumer<T, JsonOut> writer) {

@@ -10,19 +10,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A rule as JSON. What is written can be read again, so a listed rule can be sent back. */
 final class RuleJson {
+    /** @param force see {@link io.kestrel.model.RuleChange} */
+    record Given(Rule rule, boolean force) {}
+
     private RuleJson() {}
 
     /** @param nameInUrl null for a rule that is only checked, and so needs no name */
-    static Rule read(JsonIn in, @Nullable String nameInUrl) {
+    static Given read(JsonIn in, @Nullable String nameInUrl) {
         String tag = null;
         boolean isPrefix = false;
         List<String> taken = List.of();
         List<String> returned = List.of();
         Long atMost = null;
         boolean sum = false;
-        for (String field : in.fields("name", "tag", "tagPrefix", "taken", "returned", "atMost", "sum")) {
+        boolean force = false;
+        for (String field : in.fields("name", "tag", "tagPrefix", "taken", "returned", "atMost", "sum", "force")) {
             switch (field) {
                 case "sum" -> sum = in.flag();
+                case "force" -> force = in.flag();
                 case "name" -> {
                     if (!in.string().equals(nameInUrl) && nameInUrl != null)
                         throw in.malformed("differs from the name in the URL; leave it out");
@@ -41,7 +46,8 @@ final class RuleJson {
         if (atMost == null && sum) atMost = Limit.UNBOUNDED;
         if (atMost == null)
             throw InvalidRequestException.malformed("atMost", "is missing; say how high a balance may go");
-        return new Rule(Objects.requireNonNullElse(nameInUrl, "unnamed"), tag, isPrefix, taken, returned, atMost, sum);
+        String name = Objects.requireNonNullElse(nameInUrl, "unnamed");
+        return new Given(new Rule(name, tag, isPrefix, taken, returned, atMost, sum), force);
     }
 
     static void write(Rule rule, JsonOut out) {

@@ -34,7 +34,7 @@ record RuleRoutes(Administration admin) {
                 Route.of(
                                 HttpMethod.DELETE,
                                 ONE_RULE,
-                                (request, call, response) -> change(null, request, call, response))
+                                (request, call, response) -> change(null, false, request, call, response))
                         .needing(Grant.RULES),
                 Route.post("/v1/admin/check-rule", this::check)
                         .needing(Grant.RULES)
@@ -83,12 +83,13 @@ record RuleRoutes(Administration admin) {
     }
 
     private void set(Request request, Call call, Response response) {
-        change(request.json(in -> RuleJson.read(in, request.lastSegment())), request, call, response);
+        RuleJson.Given given = request.json(in -> RuleJson.read(in, request.lastSegment()));
+        change(given.rule(), given.force(), request, call, response);
     }
 
-    private void change(@Nullable Rule rule, Request request, Call call, Response response) {
+    private void change(@Nullable Rule rule, boolean force, Request request, Call call, Response response) {
         String key = Objects.requireNonNullElseGet(request.idempotencyKey(), Keys::next);
-        var change = new RuleChange(request.lastSegment(), rule, key);
+        var change = new RuleChange(request.lastSegment(), rule, key, force);
         if (rule != null && rule.sum() && call.awaitsUpgrade()) {
             Limits.validate(change);
             // The store would refuse it too, but below that cannot be told from a change that is in doubt.
@@ -107,11 +108,15 @@ record RuleRoutes(Administration admin) {
     }
 
     private void check(Request request, Call call, Response response) {
-        Rule rule = request.json(in -> RuleJson.read(in, null));
+        Rule rule = request.json(in -> RuleJson.read(in, null)).rule();
         RuleViolations page = call.checkRule(admin, rule, Objects.requireNonNullElse(request.parameter("after"), ""));
         response.json(out -> out.object(() -> {
             out.name("violations")
                     .array(() -> page.violations().forEach(found -> out.object(() -> write(found, out))))
+                    .name("followUps")
+                    .array(() -> page.followUps()
+                            .forEach(found -> out.object(() ->
+                                    out.position("position", found.position()).field("reason", found.reason()))))
                     .field("checked", page.checked())
                     .position("head", page.head());
             if (!page.resumeAfter().isEmpty()) out.field("resumeAfter", page.resumeAfter());

@@ -198,6 +198,10 @@ public final class Metrics {
                     "outcome",
                     outcome);
         gauge(
+                "follow_ups_unsettled",
+                "Declined follow-ups that have been neither retried nor dismissed",
+                detail("followUps.unsettled"));
+        gauge(
                 "follow_ups_overdue_seconds",
                 "For how long the next follow-up has been due",
                 () -> figures.number("followUps.overdueMs") / 1000);

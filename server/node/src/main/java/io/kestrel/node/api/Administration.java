@@ -62,6 +62,8 @@ public interface Administration {
     /** Checks the next few of the rule's tags, those after {@code afterTag}, as of a fresh head. The rule need not be in force. */
     CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller);
 
+    FollowUps followUps();
+
     /** Reads all of this node's data now, repairs what it can, and compares its hash chain with the other voters'. */
     CompletableFuture<Verification> verify();
 

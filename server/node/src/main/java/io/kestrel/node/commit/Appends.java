@@ -109,7 +109,7 @@ public final class Appends implements AutoCloseable {
 
         var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         this.asLeader = largeAppends::pass;
-        this.forecasts = new RuleForecasts(state, workers.failures());
+        this.forecasts = new RuleForecasts(state, workers.failures(), RuleForecasts.USUAL_TABLE_BYTES);
         this.ruleGuard = new RuleGuard(
                 forecasts, commitLoop.epochs(), workers.failures(), pending -> turns.admit(pending, asLeader));
         this.declinedWatch = new DeclinedWatch(

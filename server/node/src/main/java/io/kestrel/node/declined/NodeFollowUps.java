@@ -52,8 +52,7 @@ public record NodeFollowUps(
 
     @Override
     public CompletableFuture<RuleViolations> check(Rule rule, String resumeAfter, Caller caller) {
-        return reads.reach(Consistency.FRESH, caller)
-                .thenCompose(_ -> forecasts.page(rule, ScanPlace.parse(rule, resumeAfter), caller));
+        return reads.reach(Consistency.FRESH, caller).thenCompose(_ -> forecasts.page(rule, resumeAfter, caller));
     }
 
     @Override

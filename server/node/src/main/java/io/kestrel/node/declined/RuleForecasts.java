@@ -26,14 +26,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link PendingScan}s: a page at a time for a check of a rule, and to the end for the guard on setting one. A scan may outlast
  * a call, so the last few are kept for a while, and the next call goes on with its own. All of them share one thread, in short steps.
  */
 public final class RuleForecasts implements AutoCloseable {
-    private static final long TABLE_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    /** For the balances of one scan. */
+    public static final long USUAL_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
     private static final int MOST_KEPT = 3;
     private static final long KEPT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -67,20 +68,23 @@ public final class RuleForecasts implements AutoCloseable {
 
     private final LocalState state;
     private final Failures failures;
+    private final long tableBytes;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("kestrel-rule-forecasts").daemon().factory());
 
     /** The least recently used first. Only for that thread. */
     private final List<Kept> kept = new ArrayList<>();
 
-    public RuleForecasts(LocalState state, Failures failures) {
+    public RuleForecasts(LocalState state, Failures failures, long tableBytes) {
+        this.tableBytes = tableBytes;
         this.failures = failures;
         this.state = state;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
     /** This node's index must be as new as the answer is to be. */
-    CompletableFuture<RuleViolations> page(Rule rule, @Nullable ScanPlace from, Caller caller) {
+    public CompletableFuture<RuleViolations> page(Rule rule, String after, Caller caller) {
+        ScanPlace from = ScanPlace.parse(rule, after);
         return step(caller, () -> {
             var purpose = new Purpose(rule, false);
             Kept own = from == null
@@ -167,7 +171,7 @@ public final class RuleForecasts implements AutoCloseable {
 
     private Kept begin(Purpose purpose, ScanPlace from) {
         int generation = state.indexed().generation();
-        return new Kept(purpose, new PendingScan(purpose.rule, state.indexed().view(), from, TABLE_BYTES), generation);
+        return new Kept(purpose, new PendingScan(purpose.rule, state.indexed().view(), from, tableBytes), generation);
     }
 
     /** It is out of the list while it works, so one that throws is lost. */

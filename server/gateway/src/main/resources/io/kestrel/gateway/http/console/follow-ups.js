@@ -21,7 +21,7 @@ export function showFollowUps(followUps = {}) {
   const counts = COUNTS.map(name => followUps[name.toLowerCase()]);
   if (!counts.some(Boolean)) return card.remove();
 
-  const { next = [], overdueMs, lastDeclined = "" } = followUps;
+  const { next = [], overdueMs, lastDeclined = "", unsettled } = followUps;
   const overdue = overdueMs > 1000 ? element("span", { class: "bad" }, ` ${figure(overdueMs / 1000)} s overdue`) : "";
   redraw(row, ...counts.map(count => numberCell(count)));
   nextTable.hidden = !next.length;
@@ -29,6 +29,7 @@ export function showFollowUps(followUps = {}) {
     cell(due.replace("T", " ").replace("Z", ""), i ? "" : overdue),
     numberCell(count),
     element("td", { class: "number" }, positionLink(position)))));
-  redraw(remark, lastDeclined);
+  const advice = ` Neither retried nor dismissed: ${unsettled}. See “kestrel follow-up declined”.`;
+  redraw(remark, lastDeclined, unsettled > 0 ? element("span", { class: "bad" }, advice) : "");
   if (!card.isConnected) byId("rules-card").after(card);
 }
