@@ -161,7 +161,7 @@ record StatusReport(
         if (state.indexed().current() instanceof IndexView view)
             details.put("rules", appends.ruleDetails(view.end().rules()));
         details.put("followUps", appends.followUpDetails());
-        details.put("consumers", consumers.details());
+        details.putAll(consumers.details());
         details.put("traffic", traffic.details());
         return details;
     }

@@ -84,6 +84,9 @@ class MetricsTest extends RealProcessTest {
 
         cluster.allBut(follower).forEach(LocalNode::kill);
         await("the loss of the leader to show", () -> scrape(follower).getOrDefault("kestrel_has_leader", 1.0) == 0);
+        await(
+                "its old figures to go",
+                () -> !scrape(follower).containsKey("kestrel_consumer_lag_events{consumer=\"mail\"}"));
     }
 
     private static double appends(Map<String, Double> figures, String answer) {

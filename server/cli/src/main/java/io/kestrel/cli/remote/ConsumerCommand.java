@@ -213,11 +213,12 @@ public final class ConsumerCommand {
     }
 
     private static ObjectNode toJson(ConsumerStatus status) {
-        ObjectNode json =
-                toJson(status.definition()).put("position", status.position().value());
-        if (status.counting()) json.put("counting", true);
-        else json.put("lagEvents", status.lagEvents()).put("lagMillis", status.lagMillis());
-        return json.put("parked", status.parked());
+        ObjectNode json = toJson(status.definition())
+                .put("position", status.position().value())
+                .put("lagEvents", status.lagEvents())
+                .put("lagMillis", status.lagMillis())
+                .put("parked", status.parked());
+        return status.counting() ? json.put("counting", true) : json;
     }
 
     private static ObjectNode toJson(ConsumerDefinition consumer) {

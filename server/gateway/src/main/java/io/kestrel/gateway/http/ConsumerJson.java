@@ -139,8 +139,8 @@ final class ConsumerJson {
                     .field("ackWithinMillis", consumer.ackWithin().toMillis())
                     .field("strict", consumer.strict())
                     .position("position", status.position());
+            out.field("lagEvents", status.lagEvents()).field("lagMillis", status.lagMillis());
             if (status.counting()) out.field("counting", true);
-            else out.field("lagEvents", status.lagEvents()).field("lagMillis", status.lagMillis());
             out.field("parked", status.parked());
         });
     }

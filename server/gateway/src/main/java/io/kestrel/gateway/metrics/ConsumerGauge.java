@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One figure of the status's consumers, with a series for each. */
 record ConsumerGauge(String name, String help, String field, double scale, Supplier<Figures> figures)
@@ -23,7 +24,7 @@ record ConsumerGauge(String name, String help, String field, double scale, Suppl
     public MetricSnapshot collect() {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name("kestrel_consumer_" + name).help(help);
-        for (Object each : figures.get().find("consumers") instanceof List<?> all ? all : List.of()) {
+        for (Object each : consumers()) {
             if (each instanceof Map<?, ?> consumer && consumer.get(field) instanceof Number value)
                 gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
                         .labels(Labels.of("consumer", String.valueOf(consumer.get("name"))))
@@ -31,5 +32,14 @@ record ConsumerGauge(String name, String help, String field, double scale, Suppl
                         .build());
         }
         return gauge.build();
+    }
+
+    /** None on a node that knows no leader, whose figures may be old. */
+    private List<?> consumers() {
+        Figures now = figures.get();
+        if (now.status().leader() == null) return List.of();
+        return Stream.of("consumers", "consumersBeingCounted")
+                .flatMap(list -> now.find(list) instanceof List<?> all ? all.stream() : Stream.empty())
+                .toList();
     }
 }

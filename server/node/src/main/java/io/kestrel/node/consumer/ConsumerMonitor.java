@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Works out how far each consumer has come, from this node's own index. For the status it does so each second, one at a time. */
@@ -54,9 +55,17 @@ public final class ConsumerMonitor implements AutoCloseable {
         loop.start();
     }
 
-    /** For the status. A lag that is not known yet is left out, and so is everything while this node is not ready. */
-    public List<Map<String, Object>> details() {
-        return state.readiness().isReady() ? latest : List.of();
+    /** For the status. Those that are still being counted are listed apart, with only the figures that are known. */
+    public Map<String, Object> details() {
+        Map<Boolean, List<Map<String, Object>>> byExactness = (state.readiness().isReady()
+                        ? latest
+                        : List.<Map<String, Object>>of())
+                .stream().collect(Collectors.partitioningBy(figures -> figures.containsKey("lagEvents")));
+        return Map.of(
+                "consumers",
+                byExactness.getOrDefault(true, List.of()),
+                "consumersBeingCounted",
+                byExactness.getOrDefault(false, List.of()));
     }
 
     private static Map<String, Object> figures(Reading reading) {

@@ -36,6 +36,11 @@ let views = [];
 /** The node that serves the page may be behind. */
 const bestInformed = () => previous && (leaderOf(previous.nodes) ?? previous.nodes[0]);
 
+function consumers() {
+  const { consumers = [], consumersBeingCounted = [] } = bestInformed().details;
+  return [...consumers, ...consumersBeingCounted].sort((a, b) => (a.name < b.name ? -1 : 1));
+}
+
 async function survey() {
   // The nodes count when they are asked. The answer may then wait for a silent one.
   const millis = performance.now();
@@ -48,7 +53,7 @@ async function survey() {
   charts.forEach(chart => chart.add(millis, rates));
   if (!now) return;
   noteHistory(now.nodes[0].history);
-  showOverview(now.nodes, rates, views, bestInformed().details.consumers ?? []);
+  showOverview(now.nodes, rates, views, consumers());
   showFollowUps(bestInformed().details.followUps);
   showRules(rules, leaderOf(now.nodes)?.details.rules, rates);
 }
@@ -62,7 +67,7 @@ async function listRules() {
 onSignIn(showLinkedPage);
 startEvents();
 startViews(reported => (views = reported));
-startConsumers(() => previous?.nodes[0], () => bestInformed()?.details.consumers);
+startConsumers(() => previous?.nodes[0], () => previous && consumers());
 startExplain();
 startLinks({ cluster() {}, events: showEvents, explain: showExplanation });
 startTop();
