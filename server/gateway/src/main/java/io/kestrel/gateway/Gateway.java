@@ -54,7 +54,7 @@ public final class Gateway implements AutoCloseable {
                 options.tokens(),
                 new SiteCheck(options.hostNames(), options.tokens()),
                 new AuditLog());
-        var views = new ViewReports(System::nanoTime);
+        var views = ViewReports.on(store);
         GrpcServer grpc = null;
         try {
             grpc = GrpcServer.open(

@@ -20,15 +20,17 @@ final class ViewRoutes {
     private static void write(ViewReports.Entry view, Permit permit, JsonOut out) {
         // It may quote the event that caused it.
         String problem = view.report().problem();
-        out.object(() -> out.field("name", view.report().name())
-                .field("version", view.report().version())
-                .field("state", view.state())
-                .position("position", view.report().position())
-                .field("lagEvents", view.lagEvents())
-                .field("lagSeconds", view.lagSeconds())
-                .field("instances", view.report().instances())
-                .field("parked", view.report().parked())
-                .field("problem", problem.isEmpty() || permit.readsEverything() ? problem : "(hidden)")
-                .field("silentSeconds", view.silentSeconds()));
+        out.object(() -> {
+            out.field("name", view.report().name())
+                    .field("version", view.report().version())
+                    .field("state", view.state())
+                    .position("position", view.report().position())
+                    .field("lagEvents", view.lagEvents())
+                    .field("instances", view.report().instances())
+                    .field("parked", view.report().parked())
+                    .field("problem", problem.isEmpty() || permit.readsEverything() ? problem : "(hidden)")
+                    .field("silentSeconds", view.silentSeconds());
+            if (!Double.isNaN(view.lagSeconds())) out.field("lagSeconds", view.lagSeconds());
+        });
     }
 }

@@ -8,6 +8,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.ViewReport;
 import io.kestrel.model.ViewReport.State;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,8 @@ class ViewReportsTest {
     private static final Position HEAD = Position.of(500);
 
     private final AtomicLong nanos = new AtomicLong();
-    private final ViewReports reports = new ViewReports(nanos::get);
+    private Optional<Duration> ageOfNext = Optional.empty();
+    private final ViewReports reports = new ViewReports(nanos::get, _ -> ageOfNext);
 
     @Test
     void theLagOfASilentViewGrowsUntilItIsForgotten() {
@@ -31,6 +33,19 @@ class ViewReportsTest {
 
         nanos.addAndGet(ViewReports.FORGOTTEN_AFTER.toNanos());
         assertThat(reports.list(HEAD)).isEmpty();
+    }
+
+    @Test
+    void aViewThatHadCaughtUpIsOnlyAsFarBehindAsItsNextEventIsOld() {
+        reports.add(new ViewReport("seats", 1, State.LIVE, Position.of(499), 0, 0, 1, 0, ""));
+        nanos.addAndGet(Duration.ofHours(1).toNanos());
+        assertThat(reports.list(HEAD).getFirst().lagSeconds()).isNaN();
+
+        ageOfNext = Optional.of(Duration.ofSeconds(2));
+        assertThat(reports.list(HEAD).getFirst().lagSeconds()).isEqualTo(2.0);
+
+        nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+        assertThat(reports.list(HEAD).getFirst().lagSeconds()).isEqualTo(5.0);
     }
 
     @Test

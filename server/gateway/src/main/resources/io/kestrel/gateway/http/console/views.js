@@ -34,7 +34,7 @@ function row({ name, version, state, position, lagEvents, lagSeconds, instances,
     cell(element("b", {}, name), element("span", { class: "quiet" }, `\u00a0v${version}`)),
     numberCell(position),
     numberCell(lagEvents),
-    element("td", { class: "number" }, figure(lagSeconds)),
+    element("td", { class: "number" }, figure(lagSeconds ?? null)),
     numberCell(silent ? null : instances),
     numberCell(parked),
     cell(element("span", { class: TONES[state] }, state), " ", element("span", { class: "quiet" }, visibly(remark ?? ""))));
