@@ -47,8 +47,8 @@ public final class ConsumerWorker implements AutoCloseable {
     private static final Nack KEY_IS_BUSY = new Nack(false, "", Duration.ofMillis(500));
 
     /**
-     * It is called on several threads at once, but never for two messages with an order key in common. A call that hangs is passed over
-     * once it has lasted both twice {@code ackWithin} and 15 s: by its own message, and once that is parked, by later ones.
+     * It is called on several threads at once, but never for two messages with an order key in common. A call that hangs holds up the later
+     * messages on its keys. Only its own is tried again beside it, once it has lasted both twice {@code ackWithin} and 15 s.
      */
     public interface Handler {
         void handle(ConsumerMessage message) throws Exception;
