@@ -4,6 +4,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: consumers and follow-ups
+    interval: 1m
     input_series:
       - &n1-leads {series: 'kestrel_is_leader{job="kestrel", instance="n1"}', values: 1x20}
       - &n2-follows {series: 'kestrel_is_leader{job="kestrel", instance="n2"}', values: 0x20}
@@ -34,6 +35,7 @@ tests:
             exp_annotations: {summary: "Follow-ups have been due for over a minute. Does the cluster commit?"}
 
   - name: a change of leader does not start the wait anew
+    interval: 1m
     input_series:
       - {series: 'kestrel_is_leader{job="kestrel", instance="n1"}', values: 1x3 0x20}
       - {series: 'kestrel_is_leader{job="kestrel", instance="n2"}', values: 0x3 1x20}
@@ -47,6 +49,7 @@ tests:
             exp_annotations: {summary: "The consumer mail has parked messages. `kestrel consumer show` says why."}
 
   - name: views
+    interval: 1m
     input_series:
       - *n1-leads
       - *n2-follows
