@@ -28,6 +28,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -432,7 +433,7 @@ class SpringHandlersTest {
                 new LazyConnectionDataSourceProxy(database),
                 "lazy aware",
                 new LazyConnectionDataSourceProxy(aware));
-        viewsSource = names.get(views);
+        viewsSource = Objects.requireNonNull(names.get(views));
         if (kind.equals("jpa")) ((JpaTransactionManager) manager).setDataSource(names.get(managed));
         else manager = new JdbcTransactionManager(names.get(managed));
         JdbcTemplate template = new JdbcTemplate(names.get(written));
@@ -511,7 +512,7 @@ class SpringHandlersTest {
                         getClass().getClassLoader(),
                         new Class<?>[] {DataSource.class},
                         (proxy, method, arguments) -> method.getName().equals("equals")
-                                ? proxy == arguments[0]
+                                ? System.identityHashCode(proxy) == System.identityHashCode(arguments[0])
                                 : method.invoke(database, arguments));
             default -> {
                 var hibernate = new HibernateTransactionManager();

@@ -34,7 +34,7 @@ class MergePlanTest {
         long mostAtTheTop = 0;
         long runsSeen = 0;
         for (int tick = 0; tick < FLUSHES; tick++) {
-            long size = 10 + random.nextInt(40);
+            long size = random.nextInt(10, 50);
             flushed += size;
             live.addFirst(table(levelOfANewTable(), size));
             merge(threads, mergedInATick);
