@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The store of whichever {@link NodeRuntime} the node runs now. One that has been stopped refuses every call. */
-record CurrentStore(Supplier<EventStore> current) implements EventStore {
+record CurrentStore(Supplier<EventStore> current, Supplier<@Nullable String> whyItStoodDown) implements EventStore {
     @Override
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
         return current.get().append(group, caller);
@@ -108,7 +108,8 @@ record CurrentStore(Supplier<EventStore> current) implements EventStore {
 
     @Override
     public NodeStatus status() {
-        return current.get().status();
+        NodeStatus status = current.get().status();
+        return whyItStoodDown.get() instanceof String reason ? new NodeStatus(status.node(), status.role(), false, null, status.head(), status.term(), status.history(), reason, status.members(), status.details(), status.ancestors()) : status;
     }
 
     @Override

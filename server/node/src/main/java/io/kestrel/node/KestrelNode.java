@@ -26,6 +26,8 @@ import io.kestrel.node.work.Workers;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import io.kestrel.log.io.HeapTooSmallException;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -49,6 +51,7 @@ public final class KestrelNode implements AutoCloseable {
     private final CallSampler sampler = new CallSampler();
     private final AtomicBoolean replacing = new AtomicBoolean();
     private volatile NodeRuntime runtime;
+    private volatile @Nullable String whyItStoodDown;
     private boolean closed;
 
     /** @throws StartupException with a message that says what to do */
@@ -61,8 +64,11 @@ public final class KestrelNode implements AutoCloseable {
         return new KestrelNode(config, ordering);
     }
 
-    private KestrelNode(NodeConfig config, Ordering ordering) {
-        this.config = config;
+    private KestrelNode(NodeConfig given, Ordering ordering) {
+        this.config = given.withOnFatal(failure -> {
+            if (HeapTooSmallException.behind(failure) instanceof HeapTooSmallException small) standDown(small);
+            else given.onFatal().accept(failure);
+        });
         this.ordering = ordering;
         incomingIndex = new IncomingIndex(config);
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
@@ -89,7 +95,7 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     public EventStore store() {
-        return new CurrentStore(() -> runtime.store());
+        return new CurrentStore(() -> runtime.store(), () -> whyItStoodDown);
     }
 
     public Administration administration() {
@@ -145,6 +151,17 @@ public final class KestrelNode implements AutoCloseable {
                         config, ordering, memory, sampler, incidents, incomingIndex, this::restart, cause));
     }
 
+    /** If it ended, it would only be started again with the same heap. So it leaves its cluster, and goes on saying why. */
+    private void standDown(HeapTooSmallException reason) {
+        whyItStoodDown = "it needs a larger heap. " + reason.getMessage();
+        Thread.ofPlatform().name("kestrel-stand-down").start(this::closeRuntime);
+    }
+
+    private synchronized void closeRuntime() {
+        // It is null if the start has failed meanwhile.
+        if (runtime != null) runtime.close();
+    }
+
     /** A cause that comes while another is being dealt with is dropped. The fresh runtime finds it again. */
     private void restart(Restart cause) {
         if (!replacing.compareAndSet(false, true)) return;
@@ -152,7 +169,7 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     private synchronized void reassemble(Restart cause) {
-        if (closed) return;
+        if (closed || whyItStoodDown != null) return;
         try {
             runtime.close();
             replacing.set(false);

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A Java client's asynchronous appends that share a tag commit in the order of their calls. */
 class AppendOrderTest extends RealProcessTest {
     @Test
-    void onAnEarlierFormatEachGetsTheAnswerThatItWouldGetAlone() {
-        start(options(1).customise(spec -> spec.plusArguments("--max-entry-format", "4")));
+    void eachGetsTheAnswerThatItWouldGetAlone() {
+        start(1);
         AsyncClient client = client().async();
         committed(client.append(Append.of(Event.of("Opened")).withKey("used")).join());
         List<CompletableFuture<AppendResult>> answers = new ArrayList<>();
@@ -66,10 +66,9 @@ class AppendOrderTest extends RealProcessTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"4", "5"})
-    void besideLargeAndFailingAppendsAndThroughTheLeadersDeath(String entryFormat) {
-        start(options(3).customise(spec -> spec.plusArguments("--max-entry-format", entryFormat)));
+    @Test
+    void besideLargeAndFailingAppendsAndThroughTheLeadersDeath() {
+        start(3);
         List<String> addresses =
                 cluster.voters().stream().map(node -> node.spec().grpc()).toList();
         AsyncClient client = closedAfterwards(KestrelClient.builder(cluster.named(addresses))

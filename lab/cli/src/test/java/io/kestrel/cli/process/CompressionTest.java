@@ -33,36 +33,16 @@ import org.junit.jupiter.api.Test;
 /** Real nodes compress their old segments, and go on doing everything else. */
 class CompressionTest extends RealProcessTest {
     private static final List<String> COMPRESSING = List.of("--segment-mib", "1", "--compress-after-minutes", "0");
-    private static final List<String> PLAIN_BATCHES =
-            List.of("--max-entry-format", String.valueOf(EntryFormat.COMPRESSED_BATCHES - 1));
-    private static final List<String> HELD_BACK =
-            List.of("--max-entry-format", String.valueOf(EntryFormat.COMPRESSED_SEGMENTS - 1));
 
     private final FaultyNetwork network = closedAfterwards(new FaultyNetwork());
     private final Random random = new Random(1);
     private final List<Event> written = new ArrayList<>();
 
+
     @Test
     void compressedSegmentsAreReadRepairedCopiedAndVerified() throws IOException {
-        start(compressing(options(3).replicas(1))
-                .customise(spec -> spec.plusArguments(PLAIN_BATCHES.toArray(String[]::new))));
-        fill(32);
-        readRepairCopyAndVerify();
-    }
-
-    @Test
-    void soAreThoseOfBatchesInBlocks() throws IOException {
         start(compressing(options(3).replicas(1)));
-        cluster.leader()
-                .await(
-                        "the format of blocks",
-                        status -> status.details().get("entryFormat") instanceof Number format
-                                && format.intValue() >= EntryFormat.COMPRESSED_BATCHES);
         fillWithRepeatedBlocks(32);
-        readRepairCopyAndVerify();
-    }
-
-    private void readRepairCopyAndVerify() throws IOException {
         cluster.nodes().forEach(CompressionTest::awaitCompressed);
         assertEveryNodeHasEverything();
 
@@ -97,53 +77,13 @@ class CompressionTest extends RealProcessTest {
                 .isZero();
     }
 
-    @Test
-    void nothingIsCompressedWhileTheWayBackIsOpenAndAfterwardsAnOlderReleaseChangesNothing() {
-        start(compressing(options(1)).customise(spec -> spec.plusArguments(HELD_BACK.toArray(String[]::new))));
-        LocalNode node = cluster.leader();
-        fill(5);
-        // It looks at its segments every second.
-        long until = System.nanoTime() + 2 * BRIEFLY.toNanos();
-        await("a few turns", () -> System.nanoTime() - until > 0);
-        assertThat(segmentsOf(node)).noneMatch(CompressionTest::isCompressed);
-
-        NodeSpec older = node.spec();
-        node.stop();
-        node.reconfigure(spec -> spec.withArguments(COMPRESSING));
-        node.start();
-        awaitCompressed(node);
-        node.await("a count", status -> figure(status, "compression", "savedBytes") > 0);
-
-        node.stop();
-        node.reconfigure(_ -> older);
-        node.start();
-        assertThat(node.awaitExit()).isEqualTo(ExitCode.FAILED);
-        assertThat(node.output()).contains("too old", "Nothing was changed");
-    }
 
     private ClusterOptions compressing(ClusterOptions options) {
         return options.customise(
                 spec -> PeerProxy.behindAProxy(spec, network).plusArguments(COMPRESSING.toArray(String[]::new)));
     }
 
-    /** 4 KiB that compress to about half. */
-    private String poster() {
-        byte[] bytes = new byte[2048];
-        random.nextBytes(bytes);
-        return HexFormat.of().formatHex(bytes);
-    }
 
-    /** In few and large events, so that it does not count as a rush. */
-    private void fill(int mebibytes) {
-        KestrelClient client = client();
-        for (int append = 0; append < 16 * mebibytes; append++) {
-            List<Event> posters = IntStream.range(written.size(), written.size() + 16)
-                    .mapToObj(n -> Event.of("Poster", "wall:" + n).withData(poster()))
-                    .toList();
-            committed(client.append(Append.of(posters)));
-            written.addAll(posters);
-        }
-    }
 
     /** Each event is a block that does not shrink. But a batch's three are alike, so their segment does. */
     private void fillWithRepeatedBlocks(int mebibytes) {

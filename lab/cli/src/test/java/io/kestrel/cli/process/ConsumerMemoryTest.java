@@ -49,15 +49,14 @@ class ConsumerMemoryTest extends RealProcessTest {
     void oneAppendWithTheLongestOrderKeysGoesOutInItsTurn() {
         start(options(1).replicas(1).customise(ConsumerMemoryTest::small));
         KestrelClient kestrel = client();
-        List<Position> messages = holdUpAWideMessage(kestrel, NAMES, 1);
+        List<Position> messages = holdUpAWideMessage(plainCalls(), NAMES, 1);
 
         workOff(kestrel, NAMES, messages);
     }
 
     @Test
     void aFolderWithMoreOpenKeysThanTheHeapIsWorkedOff() throws IOException {
-        startThePreviousRelease();
-        List<Position> messages = holdUpAWideMessage(client(), THIRTY, 1);
+        List<Position> messages = holdUpAWideMessage(startAnEarlierRelease(), THIRTY, 1);
 
         restartAsSmallNodesOfThisRelease();
 
@@ -66,8 +65,7 @@ class ConsumerMemoryTest extends RealProcessTest {
 
     @Test
     void aFolderWithMoreDeferredKeysThanTheHeapIsWorkedOff() throws IOException {
-        startThePreviousRelease();
-        List<Position> messages = holdUpAWideMessage(client(), THIRTY, KEYS_OF_HALF_A_SHARE);
+        List<Position> messages = holdUpAWideMessage(startAnEarlierRelease(), THIRTY, KEYS_OF_HALF_A_SHARE);
         awaitTheDeferrals();
 
         restartAsSmallNodesOfThisRelease();
@@ -77,9 +75,8 @@ class ConsumerMemoryTest extends RealProcessTest {
 
     @Test
     void aFolderWithTheLargestQueriesIsServed() throws IOException {
-        startThePreviousRelease();
-        KestrelClient before = client();
-        for (String name : NAMES) before.consumers().put(ConsumerDefinition.of(name, largestQuery()));
+        PlainCalls before = startAnEarlierRelease();
+        for (String name : NAMES) before.put(ConsumerDefinition.of(name, largestQuery()));
 
         restartAsSmallNodesOfThisRelease();
 
@@ -194,35 +191,22 @@ class ConsumerMemoryTest extends RealProcessTest {
         return settled;
     }
 
-    /** The previous release puts the deferrals of all consumers that are in use into one batch. */
+    /** That release puts the deferrals of all consumers that are in use into one batch. */
     @Test
     void aSmallReplicaFollowsALogWithAHugeBatchOfDeferrals() throws IOException {
-        startThePreviousRelease();
-        assertThat(smallReplicaPassesTheDeferralsOf(THIRTY)).isTrue();
-    }
-
-    @Test
-    void aSmallReplicaFollowsABatchThatIsLargerThanItsHeap() throws IOException {
-        startThePreviousRelease("-Xmx1g");
-        assumeTrue(
-                smallReplicaPassesTheDeferralsOf(NAMES.subList(0, 60)),
-                "expected failure: a small replica dies of a batch of 60 MB that the previous release wrote");
-    }
-
-    private boolean smallReplicaPassesTheDeferralsOf(List<String> names) {
+        PlainCalls before = startAnEarlierRelease();
         LocalNode replica = cluster.replicas().getFirst();
         LocalNode voter = cluster.leader();
         replica.stop();
-        KestrelClient kestrel = client();
         List<String> keys = Stream.generate(this::longestKey).limit(1000).toList();
-        append(kestrel, keys.subList(0, KEYS_OF_HALF_A_SHARE));
-        createAndUse(kestrel, names);
-        append(kestrel, keys);
+        before.append(soldWith(keys.subList(0, KEYS_OF_HALF_A_SHARE)));
+        createAndUse(before, THIRTY);
+        before.append(soldWith(keys));
         awaitTheDeferrals();
         voter.stop();
         voter.reconfigure(spec -> spec.withJvmFlags(JvmFlags.light()));
         voter.start();
-        Position probe = committed(kestrel.append(Append.of(Event.of("Probe")))).first();
+        Position probe = committed(client().append(Append.of(Event.of("Probe")))).first();
 
         replica.reconfigure(ConsumerMemoryTest::small);
         replica.start();
@@ -234,15 +218,20 @@ class ConsumerMemoryTest extends RealProcessTest {
                                 .filter(status ->
                                         status.ready() && status.head().equals(probe))
                                 .isPresent());
-        return replica.isAlive();
+        assertThat(replica.isAlive()).isTrue();
     }
 
-    private void startThePreviousRelease(String... jvmFlags) throws IOException {
-        PreviousRelease previous = PreviousRelease.findOrBuild();
+    private PlainCalls startAnEarlierRelease() throws IOException {
+        PreviousRelease previous = PreviousRelease.findOrBuild(PreviousRelease.WITHOUT_MEMORY_LIMITS);
         start(options(1)
                 .replicas(1)
                 .customise(spec ->
-                        previous.runs(spec.withJvmFlags(JvmFlags.light()).plusJvmFlags(jvmFlags))));
+                        previous.runs(spec.withJvmFlags(JvmFlags.light()))));
+        return plainCalls();
+    }
+
+    private PlainCalls plainCalls() {
+        return closedAfterwards(new PlainCalls(cluster.leader(), at(cluster.leader())));
     }
 
     private void restartAsSmallNodesOfThisRelease() {
@@ -279,31 +268,31 @@ class ConsumerMemoryTest extends RealProcessTest {
     }
 
     /** Appends three messages, of which the second has 1,000 keys, and shares some with each of the others. Every consumer finds them. */
-    private List<Position> holdUpAWideMessage(KestrelClient kestrel, List<String> names, int firstKeys) {
+    private List<Position> holdUpAWideMessage(PlainCalls kestrel, List<String> names, int firstKeys) {
         List<String> keys = Stream.generate(this::longestKey).limit(1000).toList();
         List<Position> messages = Stream.of(keys.subList(0, firstKeys), keys, keys.subList(999, 1000))
-                .map(tags -> append(kestrel, tags))
+                .map(tags -> kestrel.append(soldWith(tags)))
                 .toList();
         createAndUse(kestrel, names);
         return messages;
     }
 
     private static Position append(KestrelClient kestrel, List<String> tags) {
+        return committed(kestrel.append(soldWith(tags))).first();
+    }
+
+    private static Append soldWith(List<String> tags) {
         List<Event> events = tags.stream()
                 .gather(Gatherers.windowFixed(Limits.TAGS_PER_EVENT))
                 .map(some -> Event.of("Sold", some.toArray(String[]::new)))
                 .toList();
-        return committed(kestrel.append(Append.of(events))).first();
+        return Append.of(events);
     }
 
-    private void createAndUse(KestrelClient kestrel, List<String> names) {
+    private static void createAndUse(PlainCalls kestrel, List<String> names) {
         for (String name : names)
-            kestrel.consumers()
-                    .put(ConsumerDefinition.of(name, Query.ofTypes("Sold"))
-                            .orderBy("k")
-                            .ackWithin(Duration.ofHours(1)));
-        for (String name : names)
-            kestrel.consumers().nack(name, List.of(receive(kestrel, name).receipt()), Nack.UNHANDLED);
+            kestrel.put(ConsumerDefinition.of(name, Query.ofTypes("Sold")).orderBy("k").ackWithin(Duration.ofHours(1)));
+        names.forEach(kestrel::takeOneAndGiveItBack);
     }
 
     /** It hardly compresses, and takes two bytes of heap for each character. */

@@ -29,6 +29,11 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import io.kestrel.client.ConsumerClient;
+import io.kestrel.model.Position;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.zip.ZipEntry;
@@ -46,18 +51,23 @@ class EarlierReleasesTest extends RealProcessTest {
     private static final String CLUSTER = "local-30dc2615";
 
     /** These also set a rule of one seat a fan, which declined the key one-too-many. */
-    private static final List<String> WITH_A_RULE = List.of("bcd52a12", "2f8ca06c", "d09e3105");
+    private static final List<String> WITH_A_RULE = List.of("bcd52a12", "2f8ca06c", "d09e3105", "e82adefd");
+
+    /**
+     * These gave the first three sales follow-ups, which were pending: one that is now due, one that seat 3 drops, and one for the year
+     * 2124. Their consumer mail had settled ten sales, and parked the fifth.
+     */
+    private static final List<String> WITH_WORK_LEFT = List.of("e82adefd");
 
     /** Every copy of these folders has the same history and nodes, so another run's seals would call them old. */
     private final Path seals = SealDirectory.usual().path().resolve("test-" + UUID.randomUUID());
 
     @ParameterizedTest
-    @ValueSource(strings = {"4f49d9d", "bcd52a12", "a69ddc4f", "2f8ca06c", "d09e3105"})
+    @ValueSource(strings = {"4f49d9d", "bcd52a12", "a69ddc4f", "2f8ca06c", "d09e3105", "e82adefd"})
     void itsDataFoldersOpenAndMoveToTheNewestFormat(String release) throws IOException {
         start(unpackedCluster(release));
 
-        assertHoldsSales(240);
-        if (WITH_A_RULE.contains(release)) assertHoldsItsRuleAndClosedKey();
+        assertHoldsAllOf(release, 240);
         cluster.nodes()
                 .forEach(node -> node.await(
                         "at the newest format",
@@ -159,7 +169,9 @@ class EarlierReleasesTest extends RealProcessTest {
         "2f8ca06c, backup, 200",
         "2f8ca06c, archive, 240",
         "d09e3105, backup, 200",
-        "d09e3105, archive, 240"
+        "d09e3105, archive, 240",
+        "e82adefd, backup, 200",
+        "e82adefd, archive, 240"
     })
     void itsBackupRestores(String release, String copy, int sales) throws IOException {
         Path restored = dir.resolve("restored");
@@ -169,8 +181,20 @@ class EarlierReleasesTest extends RealProcessTest {
 
         start(ClusterOptions.in(restored).light());
 
-        assertHoldsSales(sales);
-        if (WITH_A_RULE.contains(release)) assertHoldsItsRuleAndClosedKey();
+        assertHoldsAllOf(release, sales);
+    }
+
+    @Test
+    void itsExportImports() throws IOException {
+        String export = unpack("e82adefd").resolve("export.jsonl").toString();
+        cluster = closedAfterwards(LocalCluster.prepare(options(1)));
+        LocalNode node = cluster.node("n1");
+        CommandRun.of("import", export, "--data", node.dataDir().toString()).succeeded();
+        node.start();
+        node.await("an answer", _ -> true);
+        kestrel("init").succeeded();
+
+        assertHoldsAllOf("e82adefd", 240);
     }
 
     @Test
@@ -191,8 +215,39 @@ class EarlierReleasesTest extends RealProcessTest {
         assertThat(target).doesNotExist();
     }
 
+    private void assertHoldsAllOf(String release, int sales) {
+        if (WITH_WORK_LEFT.contains(release)) {
+            assertEndsItsFollowUpsThatAreDue();
+            assertItsConsumerGoesOn(sales);
+        }
+        assertHoldsSales(sales);
+        if (WITH_A_RULE.contains(release)) assertHoldsItsRuleAndClosedKey();
+    }
+
+    private void assertEndsItsFollowUpsThatAreDue() {
+        await("two to end", () -> kestrel("status").out().contains("1 pending, 1 committed, 1 dropped, 0 declined"));
+        assertThat(at(cluster.leader()).events(Query.ofTypes("Reminded")))
+                .map(stored -> stored.event().tags())
+                .containsExactly(List.of("reminder:1"));
+    }
+
+    private void assertItsConsumerGoesOn(int sales) {
+        ConsumerClient consumers = client().consumers();
+        assertThat(consumers.parked("mail", Position.START)).singleElement().satisfies(parked -> {
+            assertThat(parked.position().value()).isEqualTo(5);
+            assertThat(parked.error()).isEqualTo("no such address");
+        });
+        List<Long> delivered = new ArrayList<>();
+        await("its messages", () -> {
+            consumers.receive("mail", sales, Duration.ofSeconds(1)).forEach(message -> delivered.add(message.position().value()));
+            return delivered.size() >= sales - 10;
+        });
+        assertThat(delivered).containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(11, sales).boxed().toList());
+    }
+
     private void assertHoldsSales(int count) {
-        List<StoredEvent> log = logOfEveryNode();
+        List<StoredEvent> all = logOfEveryNode();
+        List<StoredEvent> log = all.stream().filter(stored -> !stored.event().type().equals("Reminded")).toList();
         assertThat(log).hasSize(count);
         assertThat(log.getLast().event().tags()).contains("seat:" + count);
         KestrelClient client = client();
@@ -200,7 +255,7 @@ class EarlierReleasesTest extends RealProcessTest {
         assertThat(client.append(sale("17", "ada"))).isInstanceOf(AppendResult.Conflict.class);
         Append again = Append.of(log.get(16).event()).withKey("order-17");
         assertThat(committed(client.append(again)).first().value()).isEqualTo(17);
-        assertThat(committed(client.append(sale("new", "ada"))).first().value()).isEqualTo(count + 1);
+        assertThat(committed(client.append(sale("new", "ada"))).first().value()).isEqualTo(all.size() + 1);
     }
 
     private void assertHoldsItsRuleAndClosedKey() {

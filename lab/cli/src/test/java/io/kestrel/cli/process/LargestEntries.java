@@ -9,6 +9,12 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.scale.Past;
+import io.kestrel.log.segment.LogOptions;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -63,6 +69,27 @@ final class LargestEntries {
                     .toList();
             write(log, members, List.of());
         }
+    }
+
+    /** About 60 MB. */
+    static void writeOneLargerThanASmallHeap(SegmentLog log) {
+        Event filler = Event.of("T").withData(Data.wrap(new byte[1_000_000]));
+        List<EncodedAppend> members = IntStream.rangeClosed(0, 60)
+                .mapToObj(member -> EncodedAppend.of("huge-" + member, List.of(member == 0 ? Event.of("Huge") : filler)))
+                .toList();
+        write(log, members, List.of());
+    }
+
+    /** To the only voter of a cluster that has not started. */
+    static void giveHistory(LocalCluster cluster, Consumer<SegmentLog> history) {
+        LocalNode voter = cluster.voters().getFirst();
+        var past = new Past(
+                cluster.name(), Map.of(voter.id(), voter.spec().advertisedPeer()), OnSalePlan.scaled(0.01, 1), 16);
+        past.writeEvents(voter.dataDir(), 1, _ -> {});
+        try (SegmentLog log = SegmentLog.open(voter.dataDir().resolve("log"), LogOptions.defaults())) {
+            history.accept(log);
+        }
+        past.assign(voter.dataDir(), voter.id());
     }
 
     /** Uncompressed, since only then is it so large. */

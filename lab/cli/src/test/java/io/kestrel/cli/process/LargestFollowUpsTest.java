@@ -32,11 +32,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargestFollowUpsTest extends RealProcessTest {
     private static final Duration AT_ONCE = Duration.ofMillis(1);
 
-    /** The limit includes the first build of the previous release. */
+    /** The limit includes the first build of that release. */
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void aFolderWhoseFollowUpEndedThePreviousReleaseComesUpAndServes() throws IOException {
-        PreviousRelease previous = PreviousRelease.findOrBuild();
+    void aFolderWhoseFollowUpEndedAnEarlierReleaseComesUpAndServes() throws IOException {
+        PreviousRelease previous = PreviousRelease.findOrBuild(PreviousRelease.WITHOUT_MEMORY_LIMITS);
         List<NodeSpec> ofThisBuild = new ArrayList<>();
         cluster = closedAfterwards(LocalCluster.prepare(options(1).customise(spec -> {
             ofThisBuild.add(spec.plusJvmFlags("-Xmx128m", "-XX:+ExitOnOutOfMemoryError"));
@@ -49,7 +49,7 @@ class LargestFollowUpsTest extends RealProcessTest {
         cluster.awaitReady();
         KestrelClient kestrel = client();
         setRules(kestrel, "s", 600, "Released");
-        committed(kestrel.append(holdOf("s", 10_000, Duration.ofSeconds(3))));
+        committed(at(node).settle(holdOf("s", 10_000, Duration.ofSeconds(3))));
         await("it to run out of memory", () -> !node.isAlive());
 
         node.reconfigure(_ -> ofThisBuild.getFirst());

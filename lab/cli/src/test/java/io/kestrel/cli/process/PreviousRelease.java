@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.tools.Programs;
+import io.kestrel.log.batch.EntryFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +16,11 @@ import java.util.Objects;
 
 /** The jars of the release that clusters are upgraded from. They are built once, from this repository's history. */
 record PreviousRelease(Path lib) {
-    static final String COMMIT = "d09e3105";
-    static final int NEWEST_PROTOCOL = 4;
-    static final int NEWEST_FORMAT = 4;
+    static final String COMMIT = "e82adefd";
+    static final int NEWEST_FORMAT = EntryFormat.EXTENDED_RECORDS;
+
+    /** The last release whose consumers and follow-ups could outgrow a heap. It only fills folders for this build to open. */
+    static final String WITHOUT_MEMORY_LIMITS = "d09e3105";
 
     /** The last release that kept to no limits on a change of voters. This build does not talk to it. */
     static final String WITHOUT_LIMITS = "2f8ca06c";

@@ -16,6 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
+import java.nio.file.Files;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AppendResult;
+import io.kestrel.cli.common.ExitCode;
+
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -23,86 +29,136 @@ import org.junit.jupiter.api.Timeout;
 
 /** Real processes of the previous release and of this build, side by side and under load. */
 class PreviousReleaseTest extends ArchiveFixture {
+    private static final String AUDIT = "It is audited before it answers";
+
     private final Map<String, NodeSpec> ofThisBuild = new HashMap<>();
+    private final Path seals = SealDirectory.usual().path().resolve("test-" + UUID.randomUUID());
 
     /** The limit includes the first build of the previous release. */
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void aClusterMovesToThisBuildOneNodeAtATimeAndBackAndItsCopiesRestore() throws IOException {
+    void aClusterMovesToThisBuildAndBackWhileItIsHeldAndThenOnToTheNewestFormat() throws IOException {
         PreviousRelease previous = PreviousRelease.findOrBuild();
         String archive = archiveFolder().toString();
         String backup = dir.resolve("backup").toString();
-        Path seals = SealDirectory.usual().path().resolve("test-" + dir.getFileName());
-        ClusterOptions options = archivingTo(archive, options(3).replicas(1)).customise(spec -> {
-            NodeSpec held = spec.plusArguments("--max-entry-format", String.valueOf(PreviousRelease.NEWEST_FORMAT))
-                    .plusArguments("--seal-dir", seals.toString());
-            ofThisBuild.put(spec.id(), held);
-            return previous.runs(held);
-        });
-        cluster = closedAfterwards(LocalCluster.prepare(options));
-        cluster.nodes().forEach(PreviousReleaseTest::launch);
-        cluster.found();
-        cluster.awaitReady();
+        found(archivingTo(archive, options(3).replicas(1)), previous::runs);
         Buyers buyers = startBuyers();
+        Holders holders = closedAfterwards(new Holders(client()));
+        UnaryOperator<NodeSpec> held = spec -> heldAt(PreviousRelease.NEWEST_FORMAT, spec);
+
+        for (String id : List.of("r4", "n1", "n2")) restart(id, held, buyers);
+        // Each release leads the other, and refills it.
+        refill("n3", "n1", buyers);
+        assertThat(protocolBetween("n1", "n3")).isEqualTo(Versions.PREVIOUS_PROTOCOL);
+        assertThat(protocolBetween("n1", "n2")).isEqualTo(Versions.PROTOCOL);
+        refill("n2", "n3", buyers);
+        restart("n3", held, buyers);
+        assertThat(formats()).containsOnly(PreviousRelease.NEWEST_FORMAT);
+        for (String id : List.of("n1", "n2", "n3", "r4")) restart(id, previous::runs, buyers);
         previous.kestrel("backup", backup, "--connect", cluster.leader().spec().grpc());
 
         for (String id : List.of("r4", "n1", "n2")) restart(id, UnaryOperator.identity(), buyers);
-        // Each release leads the other, and refills it.
-        refill("n3", "n1", buyers);
-        assertThat(protocolBetween("n1", "n3")).isEqualTo(PreviousRelease.NEWEST_PROTOCOL);
-        assertThat(protocolBetween("n1", "n2"))
-                .isEqualTo(Versions.CURRENT.newestProtocol())
-                .isGreaterThan(PreviousRelease.NEWEST_PROTOCOL);
-        refill("n2", "n3", buyers);
+        assertThat(formats()).containsOnly(PreviousRelease.NEWEST_FORMAT);
         restart("n3", UnaryOperator.identity(), buyers);
+        await("the newest format", () -> formats().stream().allMatch(format -> format == EntryFormat.NEWEST));
+        buyers.awaitMoreSales();
 
-        for (String id : List.of("n1", "n2", "n3", "r4")) restart(id, previous::runs, buyers);
-        List<StoredEvent> log = audit(buyers);
+        buyers.close();
+        holders.finish();
+        List<StoredEvent> log = logOfEveryNode();
+        buyers.checkAgainst(log, holders.checkAgainst(log));
+        holders.close();
+        for (LocalNode node : cluster.nodes())
+            assertThat(node.output()).as("what %s logged", node).doesNotContain(AUDIT, "Rebuilding the index");
+        kestrel("verify").succeeded();
         awaitArchived();
         cluster.killAll();
-        Folders.delete(seals);
-
         assertThat(logRestoredFrom(archive, "from-archive")).isEqualTo(log);
-        List<StoredEvent> backedUp = logRestoredFrom(backup, "from-backup");
+        List<StoredEvent> backedUp = logRestoredFrom(backup, "from-backup").stream()
+                // It releases the holds that were pending.
+                .takeWhile(stored -> stored.timestamp().isBefore(log.getLast().timestamp()))
+                .toList();
         assertThat(backedUp).isNotEmpty().isEqualTo(log.subList(0, backedUp.size()));
     }
 
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void onceEveryVoterHasMovedItsLogIsChainedAndAnchoredWhileItSells() throws IOException {
+    void itsIndexIsAuditedOnlyIfItLacksTheMarkOfACheckedOne() throws IOException {
+        found(options(1), PreviousRelease.findOrBuild()::runs);
+        LocalNode node = cluster.node("n1");
+        committed(client().append(sale("A1", "ada")));
+
+        relaunch(node, UnaryOperator.identity());
+        node.awaitReady();
+        assertThat(node.output()).doesNotContain(AUDIT);
+
+        node.stop();
+        Files.delete(node.dataDir().resolve("index/checked"));
+        node.start();
+        node.awaitReady();
+        assertThat(node.output()).contains(AUDIT);
+    }
+
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void aClusterThatIsHeldAtAnOlderFormatCannotBeRolledButOpensAfterAFullStop() throws IOException {
         PreviousRelease previous = PreviousRelease.findOrBuild();
-        String archive = archiveFolder().toString();
-        Path seals = SealDirectory.usual().path().resolve("test-" + dir.getFileName());
+        int older = EntryFormat.LEAST_SERVED - 1;
+        found(options(3), spec -> previous.runs(heldAt(older, spec)));
+        committed(at(cluster.leader()).settle(sale("A1", "ada")));
+        LocalNode first = cluster.node("n1");
+
+        relaunch(first, spec -> heldAt(older, spec));
+        assertThat(first.awaitExit()).isEqualTo(ExitCode.INVALID);
+        assertThat(first.output()).contains("--max-entry-format must be at least 5", "Leave it out");
+
+        relaunch(first, UnaryOperator.identity());
+        first.await(
+                "it to say what to do",
+                status -> !status.ready() && String.valueOf(status.waitingFor()).contains("Restart every voter without"));
+        committed(at(cluster.node("n2")).settle(sale("A2", "bo")));
+
+        // The third voter stays away, and still the format rises far enough.
+        cluster.stopAll();
+        for (String id : List.of("n1", "n2")) relaunch(cluster.node(id), UnaryOperator.identity());
+        assertThat(at(first).settle(sale("A2", "cy"))).isInstanceOf(AppendResult.Conflict.class);
+        committed(at(first).settle(sale("A3", "cy")));
+        assertThat(first.awaitReady().details().get("entryFormat")).hasToString("5");
+    }
+
+    private void found(ClusterOptions options, UnaryOperator<NodeSpec> release) {
         closedAfterwards(() -> Folders.delete(seals));
-        cluster = closedAfterwards(LocalCluster.prepare(archivingTo(
-                        archive, options(3).replicas(1))
-                .customise(spec -> {
-                    ofThisBuild.put(spec.id(), spec.plusArguments("--seal-dir", seals.toString()));
-                    return previous.runs(Objects.requireNonNull(ofThisBuild.get(spec.id())));
-                })));
+        cluster = closedAfterwards(LocalCluster.prepare(options.customise(spec -> {
+            NodeSpec own = spec.plusArguments("--seal-dir", seals.toString());
+            ofThisBuild.put(spec.id(), own);
+            return release.apply(own);
+        })));
         cluster.nodes().forEach(PreviousReleaseTest::launch);
         cluster.found();
         cluster.awaitReady();
-        Buyers buyers = startBuyers();
+    }
 
-        for (String id : List.of("r4", "n1", "n2", "n3")) restart(id, UnaryOperator.identity(), buyers);
-        refill("n2", "n1", buyers);
+    private static NodeSpec heldAt(int format, NodeSpec spec) {
+        return spec.plusArguments("--max-entry-format", String.valueOf(format));
+    }
 
-        for (LocalNode node : cluster.nodes())
-            node.await("anchored", status -> status.details().toString().contains("anchored=true"));
-        List<StoredEvent> log = audit(buyers);
-        kestrel("verify").succeeded();
-        awaitArchived();
-        cluster.killAll();
-        assertThat(logRestoredFrom(archive, "from-archive")).isEqualTo(log);
+    private List<Integer> formats() {
+        return cluster.nodes().stream()
+                .map(node -> Integer.valueOf(String.valueOf(node.awaitReady().details().get("entryFormat"))))
+                .toList();
+    }
+
+    private void relaunch(LocalNode node, UnaryOperator<NodeSpec> release) {
+        if (node.isAlive()) node.stop();
+        node.reconfigure(_ -> release.apply(Objects.requireNonNull(ofThisBuild.get(node.id()))));
+        launch(node);
     }
 
     private void restart(String id, UnaryOperator<NodeSpec> release, Buyers buyers) {
         LocalNode node = cluster.node(id);
         node.stop();
         buyers.awaitMoreSales();
-        node.reconfigure(_ -> release.apply(Objects.requireNonNull(ofThisBuild.get(id))));
-        launch(node);
+        relaunch(node, release);
         cluster.awaitReady();
         buyers.awaitMoreSales();
     }

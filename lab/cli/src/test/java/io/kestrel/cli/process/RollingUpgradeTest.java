@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** From the first entry format to the newest. A node that is held to the first stands for an earlier release. */
+/** A node that is held to the previous entry format stands for an earlier release. */
 class RollingUpgradeTest extends RealProcessTest {
-    private static final int OLD = EntryFormat.EVENTS_ONLY;
+    private static final int OLD = PreviousRelease.NEWEST_FORMAT;
     private static final List<String> HELD_BACK = List.of("--max-entry-format", String.valueOf(OLD));
 
     @Test
@@ -65,7 +65,6 @@ class RollingUpgradeTest extends RealProcessTest {
     private void assertStillOld() {
         for (LocalNode node : cluster.nodes())
             assertThat(formatIn(node.awaitReady())).isEqualTo(OLD);
-        assertThat(at(cluster.leader()).tryOnce(overTheLimit("early"))).isInstanceOf(AppendResult.Refused.class);
     }
 
     private static void restart(LocalNode node, UnaryOperator<NodeSpec> release, Buyers buyers) {
@@ -77,7 +76,6 @@ class RollingUpgradeTest extends RealProcessTest {
         buyers.awaitMoreSales();
     }
 
-    /** Only the newest format can record that its key is closed. */
     private static Append overTheLimit(String key) {
         return Append.of(Event.of("CodeUsed", "code:none"))
                 .within(Limit.atMost(0, Query.tagged("code:none")))

@@ -98,7 +98,7 @@ class SmallReplicaTest extends RealProcessTest {
                 .contains("promo:99999");
     }
 
-    /** The previous release had no limit on their size in all. */
+    /** Earlier releases had no limit on their size in all. */
     @Test
     @EnabledOnOs(OS.LINUX)
     void oneFollowsMoreRulesThanItHasMemory() throws IOException {
@@ -151,14 +151,7 @@ class SmallReplicaTest extends RealProcessTest {
     private void startAfter(int replicas, Consumer<SegmentLog> history) {
         ClusterOptions options = options(1).replicas(replicas).customise(spec -> spec.plusArguments("--fan-out", "2"));
         cluster = closedAfterwards(LocalCluster.prepare(options));
-        LocalNode voter = cluster.voters().getFirst();
-        var past = new Past(
-                cluster.name(), Map.of(voter.id(), voter.spec().advertisedPeer()), OnSalePlan.scaled(0.01, 1), 16);
-        past.writeEvents(voter.dataDir(), 1, _ -> {});
-        try (SegmentLog log = SegmentLog.open(voter.dataDir().resolve("log"), LogOptions.defaults())) {
-            history.accept(log);
-        }
-        past.assign(voter.dataDir(), voter.id());
+        LargestEntries.giveHistory(cluster, history);
         cluster.startAll();
     }
 

@@ -53,17 +53,6 @@ class UpAfterAnUpgradeTest extends RealProcessTest {
         assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
     }
 
-    @Test
-    @Timeout(value = 20, unit = TimeUnit.MINUTES)
-    void withItsSealsItNeedsNoCommand() throws IOException {
-        sellOnAnEarlierRelease();
-        cluster.stopAll();
-        String folder = cluster.dir().toString();
-
-        CommandRun.of("up", "--detach", "--dir", folder).succeeded();
-
-        assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
-    }
 
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
@@ -104,7 +93,7 @@ class UpAfterAnUpgradeTest extends RealProcessTest {
         cluster.startAll();
         cluster.found();
         cluster.awaitReady();
-        committed(client().append(sale("A1", "ada")));
+        committed(at(cluster.leader()).settle(sale("A1", "ada")));
         return earlier;
     }
 }

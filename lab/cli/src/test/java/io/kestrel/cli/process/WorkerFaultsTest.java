@@ -130,23 +130,6 @@ class WorkerFaultsTest extends RealProcessTest {
         await("the other fan's sale", () -> Files.exists(dir.resolve("Sold")));
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aNodeOfThePreviousReleaseNeedsNoConfirmation(ScriptedWorker worker) throws Exception {
-        cluster.stopAll();
-        PreviousRelease previous = PreviousRelease.findOrBuild();
-        start(ClusterOptions.in(dir.resolve("previous"))
-                .nodes(1)
-                .light()
-                .customise(spec -> previous.runs(link.before(spec))));
-        KestrelClient before = client();
-        before.consumers().put(BY_FAN.ackWithin(Duration.ofHours(1)));
-        committed(before.append(Append.of(Event.of("Sold"))));
-
-        launch(worker, 1);
-
-        await("the handler", () -> Files.exists(dir.resolve("Sold")));
-    }
 
     private void beginASlowSale(ScriptedWorker worker) {
         append("Slow", "fan:ada");

@@ -104,24 +104,8 @@ public final class EarlierFolders {
             this.cluster = cluster;
         }
 
-        /** A seal proves such a folder unless its node has moved to another machine, which those of a local cluster never do. */
-        private boolean adoptTheSealed() {
-            boolean filed = false;
-            for (LocalNode voter : cluster.voters()) {
-                if (voter.status()
-                        .filter(status -> "sealed".equals(status.details().get("standing")))
-                        .isEmpty()) continue;
-                try {
-                    filed |= AdoptionRequest.file(voter.dataDir());
-                } catch (IOException e) {
-                    throw new UncheckedIOException("cannot adopt " + voter.dataDir(), e);
-                }
-            }
-            return filed;
-        }
-
         void requireNotAwaited() {
-            if (!awaitAdoption(cluster.voters()) || adoptTheSealed()) lastHopeNanos = System.nanoTime();
+            if (!awaitAdoption(cluster.voters())) lastHopeNanos = System.nanoTime();
             else if (System.nanoTime() - lastHopeNanos > LASTING.toNanos())
                 throw new ClusterException(adviceToAdopt(cluster.dir()));
         }
@@ -146,7 +130,7 @@ public final class EarlierFolders {
     }
 
     private static String adviceToAdopt(Path dir) {
-        return ("%s was written by an earlier release, and its voters have no seals, as after a reboot. A copy from before the voters "
+        return ("%s was written by an earlier release. A copy from before the voters "
                         + "changed would look the same. If it is the very folder that the cluster last ran in, run "
                         + "'kestrel member adopt %s' once, and then this command again.")
                 .formatted(dir, dir);

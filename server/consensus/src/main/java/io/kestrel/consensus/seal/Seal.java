@@ -122,20 +122,4 @@ record Seal(
         return ancestors;
     }
 
-    static Seal of(PreviousSeal old) {
-        return new Seal(
-                old.folder(),
-                old.whereabouts(),
-                old.votedTerm(),
-                old.floor(),
-                old.lastEntry(),
-                old.sealedAt(),
-                old.annex().committed(),
-                old.annex().witness(),
-                old.annex().outweighsMark(),
-                false,
-                Departure.NONE,
-                null,
-                Succession.NONE);
-    }
 }

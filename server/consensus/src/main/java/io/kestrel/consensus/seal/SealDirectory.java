@@ -182,8 +182,7 @@ public record SealDirectory(Path path) {
     /** Null if it is missing or damaged. */
     static @Nullable Seal read(Path file) {
         try {
-            if (Seal.parse(Files.readAllBytes(file)) instanceof Seal seal) return seal;
-            return PreviousSeal.read(file) instanceof PreviousSeal previous ? Seal.of(previous) : null;
+            return Seal.parse(Files.readAllBytes(file));
         } catch (IOException _) {
             return null;
         }
@@ -192,7 +191,6 @@ public record SealDirectory(Path path) {
     static void remove(Path file) {
         try {
             Files.deleteIfExists(file);
-            Files.deleteIfExists(PreviousSeal.annexOf(file));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot remove the seal " + file, e);
         }

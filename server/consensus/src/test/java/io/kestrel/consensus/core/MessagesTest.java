@@ -54,15 +54,6 @@ class MessagesTest {
                 .isEqualTo(Barrier.PLAIN);
     }
 
-    @Test
-    void aStatusOfProtocol3GoesOnWithAFieldThatIsIgnored() {
-        PeerStatus status = PeerStatus.withoutLog("n9", PROCESS, PROFILE, Health.FIT);
-        byte[] bytes = status.toBytes();
-        int objectionBytes = PreviousObjection.writeTo(new Encoder()).toBytes().length;
-
-        assertThat(PeerStatus.parse(Arrays.copyOf(bytes, bytes.length + objectionBytes)))
-                .isEqualTo(status);
-    }
 
     @Test
     void aBarrierIsToldFromABatch() {

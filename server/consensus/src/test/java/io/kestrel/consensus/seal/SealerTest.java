@@ -131,29 +131,7 @@ class SealerTest {
         assertThat(recalled).containsExactly(new Vote(1, "n1", LogPoint.START).havingForgotten(new LogPoint(2, 1)));
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"OWN", "OF_ITS_SUCCESSOR"})
-    void aSealOfThePreviousReleaseCountsWithItsLastCommit(EarlierSeals.Annex annex) throws IOException {
-        sealer.onCommitted(new LogPoint(2, 1), null);
-        sealer.close();
-        EarlierSeals.rewrite(folder, annex);
 
-        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
-
-        assertThat(recalled).containsExactly(Vote.NONE.withFloor(new LogPoint(2, 1)));
-    }
-
-    /** The node may have been emptied meanwhile, which gives that commit up. */
-    @Test
-    void butNotWithTheAnnexOfAnotherFile() throws IOException {
-        sealer.onCommitted(new LogPoint(2, 1), null);
-        sealer.close();
-        EarlierSeals.rewrite(folder);
-
-        assertThat(restart(Vote.NONE)).isEqualTo(new LogPoint(1, 1));
-
-        assertThat(recalled).isEmpty();
-    }
 
     @Test
     void fieldsThatALaterReleaseHasAddedAreSkipped() throws IOException {
@@ -382,7 +360,7 @@ class SealerTest {
         sealer.onLogEndsAt(new LogPoint(index, 1));
     }
 
-    /** A seal of the previous release does not say from which history its own came. */
+    /** A seal of an earlier release does not say from which history its own came. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSealWithoutAncestorsProvesThisDiskOldOnlyIfItKnowsOfMore(boolean knowsOfMore) throws IOException {

@@ -17,6 +17,12 @@ public final class LargeCopies {
     /** The young generation and all else that a small node holds take about 32 MiB. */
     private static final long ROOM_BYTES = Math.max(HEAP_BYTES / 3, HEAP_BYTES - (32 << 20));
 
+    /** Without turns, so many threads may hold an entry at once. */
+    private static final int COPIES = 4;
+
+    /** One copy fits the smallest node up to about 35 MB. Only earlier releases wrote entries of over 20. */
+    private static final long LARGEST_BYTES = Math.max(HEAP_BYTES / COPIES, Math.min(HEAP_BYTES - (26 << 20), 40 << 20));
+
     /** About ten seconds' worth. They are counted and not timed, so that a pause of this process uses none up. */
     private static final int MOST_LOOKS = 45;
 
@@ -26,7 +32,9 @@ public final class LargeCopies {
 
     private LargeCopies() {}
 
+    /** @throws HeapTooSmallException rather than run out of memory */
     public static byte[] allocate(int bytes) {
+        if (bytes > LARGEST_BYTES) throw new HeapTooSmallException(bytes, HEAP_BYTES, mebibytesOfHeapFor(bytes));
         if (bytes <= LargeEntryLock.SMALL_ENTRY_BYTES) return new byte[bytes];
         synchronized (ON_HEAP) {
             collectUntil(() -> hasRoomFor(bytes));
@@ -34,6 +42,11 @@ public final class LargeCopies {
             ON_HEAP.add(copy);
             return copy;
         }
+    }
+
+    /** A collector keeps up to an eighth of {@code -Xmx} for itself. */
+    private static long mebibytesOfHeapFor(long bytes) {
+        return 64 * Math.ceilDiv(COPIES * bytes * 8 / 7, 64 << 20);
     }
 
     private static boolean hasRoomFor(int bytes) {

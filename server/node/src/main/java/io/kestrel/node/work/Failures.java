@@ -5,6 +5,8 @@ import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.read.DroppedLogException;
+import io.kestrel.log.io.HeapTooSmallException;
+import java.time.Duration;
 import io.kestrel.model.UnavailableException;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ public final class Failures {
                 onDamage.accept((RuntimeException) failure);
                 yield Unavailable.damaged();
             }
+            case HeapTooSmallException small -> new UnavailableException(String.valueOf(small.getMessage()), Duration.ofSeconds(1));
             case IndexClosedException _ -> Unavailable.notReady();
             case OutOfTimeException _ -> Unavailable.timedOut();
             default -> {
