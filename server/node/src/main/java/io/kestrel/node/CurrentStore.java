@@ -109,7 +109,20 @@ record CurrentStore(Supplier<EventStore> current, Supplier<@Nullable String> why
     @Override
     public NodeStatus status() {
         NodeStatus status = current.get().status();
-        return whyItStoodDown.get() instanceof String reason ? new NodeStatus(status.node(), status.role(), false, null, status.head(), status.term(), status.history(), reason, status.members(), status.details(), status.ancestors()) : status;
+        return whyItStoodDown.get() instanceof String reason
+                ? new NodeStatus(
+                        status.node(),
+                        status.role(),
+                        false,
+                        null,
+                        status.head(),
+                        status.term(),
+                        status.history(),
+                        reason,
+                        status.members(),
+                        status.details(),
+                        status.ancestors())
+                : status;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.kestrel.consensus.folder.ImportMark;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.SegmentLog;
+import io.kestrel.log.io.HeapTooSmallException;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
@@ -26,10 +27,9 @@ import io.kestrel.node.work.Workers;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
-import io.kestrel.log.io.HeapTooSmallException;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One running node. It holds the data folder, and runs an {@link NodeRuntime} on it. Raft cannot take back what it has

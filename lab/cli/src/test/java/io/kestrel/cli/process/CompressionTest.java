@@ -2,14 +2,11 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
-import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.lab.net.FaultyNetwork;
 import io.kestrel.lab.net.Link;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.segment.SegmentFile;
 import io.kestrel.model.Append;
 import io.kestrel.model.Data;
@@ -22,7 +19,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,7 +33,6 @@ class CompressionTest extends RealProcessTest {
     private final FaultyNetwork network = closedAfterwards(new FaultyNetwork());
     private final Random random = new Random(1);
     private final List<Event> written = new ArrayList<>();
-
 
     @Test
     void compressedSegmentsAreReadRepairedCopiedAndVerified() throws IOException {
@@ -77,13 +72,10 @@ class CompressionTest extends RealProcessTest {
                 .isZero();
     }
 
-
     private ClusterOptions compressing(ClusterOptions options) {
         return options.customise(
                 spec -> PeerProxy.behindAProxy(spec, network).plusArguments(COMPRESSING.toArray(String[]::new)));
     }
-
-
 
     /** Each event is a block that does not shrink. But a batch's three are alike, so their segment does. */
     private void fillWithRepeatedBlocks(int mebibytes) {

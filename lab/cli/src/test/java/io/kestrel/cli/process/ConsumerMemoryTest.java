@@ -1,7 +1,6 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalNode;
@@ -206,7 +205,8 @@ class ConsumerMemoryTest extends RealProcessTest {
         voter.stop();
         voter.reconfigure(spec -> spec.withJvmFlags(JvmFlags.light()));
         voter.start();
-        Position probe = committed(client().append(Append.of(Event.of("Probe")))).first();
+        Position probe =
+                committed(client().append(Append.of(Event.of("Probe")))).first();
 
         replica.reconfigure(ConsumerMemoryTest::small);
         replica.start();
@@ -223,10 +223,7 @@ class ConsumerMemoryTest extends RealProcessTest {
 
     private PlainCalls startAnEarlierRelease() throws IOException {
         PreviousRelease previous = PreviousRelease.findOrBuild(PreviousRelease.WITHOUT_MEMORY_LIMITS);
-        start(options(1)
-                .replicas(1)
-                .customise(spec ->
-                        previous.runs(spec.withJvmFlags(JvmFlags.light()))));
+        start(options(1).replicas(1).customise(spec -> previous.runs(spec.withJvmFlags(JvmFlags.light()))));
         return plainCalls();
     }
 
@@ -291,7 +288,9 @@ class ConsumerMemoryTest extends RealProcessTest {
 
     private static void createAndUse(PlainCalls kestrel, List<String> names) {
         for (String name : names)
-            kestrel.put(ConsumerDefinition.of(name, Query.ofTypes("Sold")).orderBy("k").ackWithin(Duration.ofHours(1)));
+            kestrel.put(ConsumerDefinition.of(name, Query.ofTypes("Sold"))
+                    .orderBy("k")
+                    .ackWithin(Duration.ofHours(1)));
         names.forEach(kestrel::takeOneAndGiveItBack);
     }
 

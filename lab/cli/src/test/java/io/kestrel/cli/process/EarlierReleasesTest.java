@@ -9,6 +9,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.ConsumerClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
@@ -20,6 +21,7 @@ import io.kestrel.log.segment.RecordHeader;
 import io.kestrel.log.segment.Segment;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
@@ -28,14 +30,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.List;
-import java.util.ArrayList;
 import java.time.Duration;
-import java.util.stream.LongStream;
-import io.kestrel.client.ConsumerClient;
-import io.kestrel.model.Position;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -239,15 +239,21 @@ class EarlierReleasesTest extends RealProcessTest {
         });
         List<Long> delivered = new ArrayList<>();
         await("its messages", () -> {
-            consumers.receive("mail", sales, Duration.ofSeconds(1)).forEach(message -> delivered.add(message.position().value()));
+            consumers
+                    .receive("mail", sales, Duration.ofSeconds(1))
+                    .forEach(message -> delivered.add(message.position().value()));
             return delivered.size() >= sales - 10;
         });
-        assertThat(delivered).containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(11, sales).boxed().toList());
+        assertThat(delivered)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(11, sales).boxed().toList());
     }
 
     private void assertHoldsSales(int count) {
         List<StoredEvent> all = logOfEveryNode();
-        List<StoredEvent> log = all.stream().filter(stored -> !stored.event().type().equals("Reminded")).toList();
+        List<StoredEvent> log = all.stream()
+                .filter(stored -> !stored.event().type().equals("Reminded"))
+                .toList();
         assertThat(log).hasSize(count);
         assertThat(log.getLast().event().tags()).contains("seat:" + count);
         KestrelClient client = client();

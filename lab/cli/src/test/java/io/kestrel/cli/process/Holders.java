@@ -43,10 +43,13 @@ final class Holders implements AutoCloseable {
     Holders(KestrelClient client) {
         this.client = client;
         client.consumers()
-                .put(ConsumerDefinition.of("mail", Query.ofTypes("Held")).maxAttempts(100).ackWithin(DELAY));
+                .put(ConsumerDefinition.of("mail", Query.ofTypes("Held"))
+                        .maxAttempts(100)
+                        .ackWithin(DELAY));
         worker = client.consumers().work("mail", message -> {
             String hold = message.events().getFirst().event().tags().getFirst();
-            if (hold.matches(".*[05]") && failedOnce.add(hold)) throw new IllegalStateException("the mail server is down");
+            if (hold.matches(".*[05]") && failedOnce.add(hold))
+                throw new IllegalStateException("the mail server is down");
             client.append(Append.of(Event.of("Mailed", hold)).acknowledging(message.receipt()));
         });
         holder = CompletableFuture.runAsync(this::keepHolding, Thread::startVirtualThread);
@@ -57,7 +60,9 @@ final class Holders implements AutoCloseable {
         stopped = true;
         holder.join();
         await("every hold to end", () -> client.count(Query.ofTypes("Paid", "Released")) >= holds.size());
-        await("every hold to be mailed", () -> client.consumers().list().getFirst().lagEvents() == 0);
+        await(
+                "every hold to be mailed",
+                () -> client.consumers().list().getFirst().lagEvents() == 0);
     }
 
     /** Each hold was mailed once, and either paid as its holder was told, or released once and not early. Returns these events. */
@@ -75,7 +80,8 @@ final class Holders implements AutoCloseable {
             assertThat(held.position()).isEqualTo(holds.get(hold));
             assertThat(events)
                     .filteredOn(stored -> stored.event().type().equals("Released"))
-                    .allSatisfy(released -> assertThat(released.timestamp()).isAfterOrEqualTo(held.timestamp().plus(DELAY)));
+                    .allSatisfy(released -> assertThat(released.timestamp())
+                            .isAfterOrEqualTo(held.timestamp().plus(DELAY)));
         });
         return byHold.values().stream()
                 .flatMap(List::stream)
@@ -93,7 +99,8 @@ final class Holders implements AutoCloseable {
             String hold = "hold:" + number;
             Query ended = new Query(List.of(new Query.Item(List.of("Paid", "Released"), List.of(hold))));
             Append holding = Append.of(Event.of("Held", hold))
-                    .followedBy(FollowUp.after(DELAY, Event.of("Released", hold)).unless(ended));
+                    .followedBy(
+                            FollowUp.after(DELAY, Event.of("Released", hold)).unless(ended));
             holds.put(hold, committed(client.append(holding)).first());
             if (number % 2 == 0
                     && client.append(Append.of(Event.of("Paid", hold)).onlyIf(Clause.noneEver(ended)))

@@ -1,22 +1,22 @@
 package io.kestrel.cli.process;
 
+import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
+import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.lab.bench.scale.Past;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
-import io.kestrel.cli.local.LocalCluster;
-import io.kestrel.cli.local.LocalNode;
-import io.kestrel.lab.bench.plan.OnSalePlan;
-import io.kestrel.lab.bench.scale.Past;
-import io.kestrel.log.segment.LogOptions;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -75,7 +75,8 @@ final class LargestEntries {
     static void writeOneLargerThanASmallHeap(SegmentLog log) {
         Event filler = Event.of("T").withData(Data.wrap(new byte[1_000_000]));
         List<EncodedAppend> members = IntStream.rangeClosed(0, 60)
-                .mapToObj(member -> EncodedAppend.of("huge-" + member, List.of(member == 0 ? Event.of("Huge") : filler)))
+                .mapToObj(
+                        member -> EncodedAppend.of("huge-" + member, List.of(member == 0 ? Event.of("Huge") : filler)))
                 .toList();
         write(log, members, List.of());
     }

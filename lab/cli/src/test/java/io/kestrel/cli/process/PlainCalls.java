@@ -27,7 +27,9 @@ final class PlainCalls implements AutoCloseable {
 
     PlainCalls(LocalNode node, Direct direct) {
         this.direct = direct;
-        this.channel = ManagedChannelBuilder.forTarget(node.spec().grpc()).usePlaintext().build();
+        this.channel = ManagedChannelBuilder.forTarget(node.spec().grpc())
+                .usePlaintext()
+                .build();
     }
 
     Position append(Append append) {
@@ -39,11 +41,22 @@ final class PlainCalls implements AutoCloseable {
     }
 
     void takeOneAndGiveItBack(String consumer) {
-        var request = ConsumersWire.ReceiveRequest.newBuilder().setConsumer(consumer).setMax(10).setWaitMillis(1000).build();
+        var request = ConsumersWire.ReceiveRequest.newBuilder()
+                .setConsumer(consumer)
+                .setMax(10)
+                .setWaitMillis(1000)
+                .build();
         List<String> receipts = new ArrayList<>();
-        repeat("a message of " + consumer, stub -> receipts.addAll(stub.receive(request).getMessagesList().stream().map(message -> message.getReceipt()).toList()));
+        repeat(
+                "a message of " + consumer,
+                stub -> receipts.addAll(stub.receive(request).getMessagesList().stream()
+                        .map(message -> message.getReceipt())
+                        .toList()));
         assertThat(receipts).hasSize(1);
-        repeat("the nack", stub -> stub.nack(ConsumerWire.toWire(consumer, receipts, Nack.UNHANDLED)).isInitialized());
+        repeat(
+                "the nack",
+                stub -> stub.nack(ConsumerWire.toWire(consumer, receipts, Nack.UNHANDLED))
+                        .isInitialized());
     }
 
     private void repeat(String what, Predicate<ConsumersGrpc.ConsumersBlockingStub> call) {

@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
@@ -9,19 +10,17 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.seal.SealDirectory;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.StoredEvent;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.nio.file.Files;
-import io.kestrel.log.batch.EntryFormat;
-import io.kestrel.model.AppendResult;
-import io.kestrel.cli.common.ExitCode;
-
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -115,7 +114,8 @@ class PreviousReleaseTest extends ArchiveFixture {
         relaunch(first, UnaryOperator.identity());
         first.await(
                 "it to say what to do",
-                status -> !status.ready() && String.valueOf(status.waitingFor()).contains("Restart every voter without"));
+                status ->
+                        !status.ready() && String.valueOf(status.waitingFor()).contains("Restart every voter without"));
         committed(at(cluster.node("n2")).settle(sale("A2", "bo")));
 
         // The third voter stays away, and still the format rises far enough.
@@ -144,7 +144,8 @@ class PreviousReleaseTest extends ArchiveFixture {
 
     private List<Integer> formats() {
         return cluster.nodes().stream()
-                .map(node -> Integer.valueOf(String.valueOf(node.awaitReady().details().get("entryFormat"))))
+                .map(node -> Integer.valueOf(
+                        String.valueOf(node.awaitReady().details().get("entryFormat"))))
                 .toList();
     }
 

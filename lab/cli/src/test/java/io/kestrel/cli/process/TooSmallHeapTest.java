@@ -35,7 +35,9 @@ class TooSmallHeapTest extends RealProcessTest {
     }
 
     private void followTheAdviceOf(LocalNode node) {
-        NodeStatus status = node.await("it to name a heap", now -> ADVICE.matcher(String.valueOf(now.waitingFor())).find());
+        NodeStatus status = node.await(
+                "it to name a heap",
+                now -> ADVICE.matcher(String.valueOf(now.waitingFor())).find());
         assertThat(status.ready()).isFalse();
         assertThat(node.output()).doesNotContain("OutOfMemoryError");
         Matcher advice = ADVICE.matcher(String.valueOf(status.waitingFor()));

@@ -53,7 +53,6 @@ class UpAfterAnUpgradeTest extends RealProcessTest {
         assertThat(CommandRun.of("read", "--dir", folder).succeeded().out()).contains("seat:A1");
     }
 
-
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void itCannotBeAdoptedWhileThatReleaseRuns() throws IOException {

@@ -3,7 +3,6 @@ package io.kestrel.cli.process;
 import static io.kestrel.cli.process.ScriptedWorker.CONSUMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.client.ConsumerClient;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
@@ -129,7 +128,6 @@ class WorkerFaultsTest extends RealProcessTest {
 
         await("the other fan's sale", () -> Files.exists(dir.resolve("Sold")));
     }
-
 
     private void beginASlowSale(ScriptedWorker worker) {
         append("Slow", "fan:ada");

@@ -1,7 +1,6 @@
 package io.kestrel.cli.local;
 
 import io.kestrel.cli.common.ClusterException;
-import io.kestrel.consensus.folder.AdoptionRequest;
 import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.FormatFile;
@@ -15,7 +14,6 @@ import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

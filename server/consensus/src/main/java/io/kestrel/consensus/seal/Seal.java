@@ -3,7 +3,6 @@ package io.kestrel.consensus.seal;
 import io.kestrel.consensus.folder.Departure;
 import io.kestrel.consensus.folder.Vote;
 import io.kestrel.consensus.folder.Witness;
-import io.kestrel.consensus.previous.PreviousSeal;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.wire.Checksummed;
 import io.kestrel.consensus.wire.Decoder;
@@ -121,5 +120,4 @@ record Seal(
         for (long left = in.number(); left > 0; left--) ancestors.add(in.uuid());
         return ancestors;
     }
-
 }

@@ -2,7 +2,6 @@ package io.kestrel.consensus.seal;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import io.kestrel.consensus.previous.PreviousSeal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,7 +3,6 @@ package io.kestrel.consensus.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.core.HeartbeatResponse.Calls;
-import io.kestrel.consensus.previous.PreviousObjection;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
@@ -11,7 +10,6 @@ import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
-import io.kestrel.consensus.wire.Encoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +51,6 @@ class MessagesTest {
         assertThat(Barrier.parse(Arrays.copyOf(bytes, bytes.length - Long.BYTES - Integer.BYTES)))
                 .isEqualTo(Barrier.PLAIN);
     }
-
 
     @Test
     void aBarrierIsToldFromABatch() {

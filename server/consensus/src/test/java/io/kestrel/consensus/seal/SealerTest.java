@@ -38,7 +38,6 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
@@ -130,8 +129,6 @@ class SealerTest {
 
         assertThat(recalled).containsExactly(new Vote(1, "n1", LogPoint.START).havingForgotten(new LogPoint(2, 1)));
     }
-
-
 
     @Test
     void fieldsThatALaterReleaseHasAddedAreSkipped() throws IOException {

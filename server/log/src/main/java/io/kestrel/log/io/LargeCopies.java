@@ -21,7 +21,8 @@ public final class LargeCopies {
     private static final int COPIES = 4;
 
     /** One copy fits the smallest node up to about 35 MB. Only earlier releases wrote entries of over 20. */
-    private static final long LARGEST_BYTES = Math.max(HEAP_BYTES / COPIES, Math.min(HEAP_BYTES - (26 << 20), 40 << 20));
+    private static final long LARGEST_BYTES =
+            Math.max(HEAP_BYTES / COPIES, Math.min(HEAP_BYTES - (26 << 20), 40 << 20));
 
     /** About ten seconds' worth. They are counted and not timed, so that a pause of this process uses none up. */
     private static final int MOST_LOOKS = 45;

@@ -3,11 +3,11 @@ package io.kestrel.node.work;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.log.io.HeapTooSmallException;
 import io.kestrel.log.read.DamagedLogException;
 import io.kestrel.log.read.DroppedLogException;
-import io.kestrel.log.io.HeapTooSmallException;
-import java.time.Duration;
 import io.kestrel.model.UnavailableException;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,7 +34,8 @@ public final class Failures {
                 onDamage.accept((RuntimeException) failure);
                 yield Unavailable.damaged();
             }
-            case HeapTooSmallException small -> new UnavailableException(String.valueOf(small.getMessage()), Duration.ofSeconds(1));
+            case HeapTooSmallException small ->
+                new UnavailableException(String.valueOf(small.getMessage()), Duration.ofSeconds(1));
             case IndexClosedException _ -> Unavailable.notReady();
             case OutOfTimeException _ -> Unavailable.timedOut();
             default -> {
