@@ -1,8 +1,10 @@
 package io.kestrel.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.folder.Lineage;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Vouch;
 import java.io.IOException;
@@ -248,6 +250,24 @@ class VouchTest {
 
             cluster.await("it to say so", () -> left.getFirst().waitingFor().contains("or has no owner"));
             assertThat(left).noneMatch(node -> node.applied().historyChange.isDone());
+        }
+    }
+
+    @Test
+    void aVouchBesideAVoterOfThePreviousReleaseIsRefusedWithAdvice() {
+        try (var cluster = TestCluster.founded(directory, 3)) {
+            cluster.nodes.forEach(TestNode::kill);
+            TestNode asked = cluster.nodes.getFirst().start();
+            TestNode earlier = cluster.nodes.getLast();
+            earlier.versions = new Versions("previous", 4, Versions.PREVIOUS_PROTOCOL, Versions.CURRENT.newestFormat());
+            earlier.start();
+            cluster.await(
+                    "them to meet",
+                    () -> String.valueOf(asked.consensus().details().get("votersHeard"))
+                            .contains(earlier.id));
+
+            assertThatThrownBy(() -> Eventually.result(asked.consensus().vouch(FOR_ALL)))
+                    .hasMessageContainingAll(earlier.id + " still runs the previous release", "Nothing was changed");
         }
     }
 

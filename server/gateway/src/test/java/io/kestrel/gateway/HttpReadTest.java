@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limits;
@@ -129,23 +128,15 @@ class HttpReadTest extends GatewayTest {
         assertThatThrownBy(() -> post("/v1/read", "{}")).hasCauseInstanceOf(IOException.class);
     }
 
-    /** The previous release would refuse it. */
     @Test
-    void anIdWithATermFollowsOnlyOnceEveryVoterIsUpgraded() {
+    void anIdWithATermFollowsTheEvents() {
         store.add(1, SOLD);
         store.appliedTerm = 7;
-
-        store.entryFormat = EntryFormat.EXTENDED_RECORDS - 1;
         Iterator<String> lines = subscribe(request("/v1/subscribe"));
         linesUntil(lines, id(1));
         store.add(1, SOLD);
-        assertThat(linesUntil(lines, id(2))).doesNotContain("id: " + store.history + ".7:1");
 
-        store.entryFormat = EntryFormat.EXTENDED_RECORDS;
-        store.add(1, SOLD);
-        linesUntil(lines, id(3));
-        store.add(1, SOLD);
-        assertThat(linesUntil(lines, id(4))).contains("id: " + store.history + ".7:3");
+        assertThat(linesUntil(lines, id(2))).contains("id: " + store.history + ".7:1");
     }
 
     @Test

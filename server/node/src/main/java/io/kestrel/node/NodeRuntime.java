@@ -36,6 +36,7 @@ import io.kestrel.node.heal.OwnerlessLog;
 import io.kestrel.node.heal.Resync;
 import io.kestrel.node.oldlog.LogKeeper;
 import io.kestrel.node.oldlog.OldLogService;
+import io.kestrel.node.previous.FormatGate;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
@@ -173,8 +174,13 @@ final class NodeRuntime implements AutoCloseable {
                 : null;
         BooleanSupplier isUndisputed =
                 () -> healing.isAgreed() && verdict.allowsServing() && (keeper == null || keeper.allowsServing());
-        Readiness readiness =
-                new Readiness(consensus::confirmed, isUndisputed, consensus::entriesBehind, applied, indexed);
+        Readiness readiness = new Readiness(
+                consensus::confirmed,
+                isUndisputed,
+                new FormatGate(consensus, network)::waitingFor,
+                consensus::entriesBehind,
+                applied,
+                indexed);
         state = new LocalState(log, applied, indexer, indexed, readiness);
 
         ReadIndex readIndex =

@@ -16,6 +16,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,14 +65,15 @@ class DeadlinesAndFormatTest {
     }
 
     @Test
-    void anEarlierFormatRefusesWhatItCannotHoldAndLeavesItsKeyFree() {
+    void inAnOlderFormatANodeServesNothingSaysWhyAndLeavesTheKeysFree() {
         List<Append> appends = List.of(
+                Append.of(Event.of("Sold")),
                 Append.of(Event.of("Loaded", "card:9").withAmount("card:9", 0)),
                 Append.of(Event.of("Paid")).notAfter(Instant.now().plusSeconds(3600)));
         RuleChange summing = RuleChange.set(
                 Rule.onPrefix("cards", "card:", Limit.UNBOUNDED, "Loaded").summing());
         try (ScriptedNode node = new ScriptedNode(folder).committingAtOnce()) {
-            node.consensus.format = EntryFormat.APPEND_EXTRAS - 1;
+            node.consensus.format = EntryFormat.LEAST_SERVED - 1;
             assertThat(appends)
                     .allSatisfy(
                             append -> assertThat(node.send(append).join()).isInstanceOf(AppendResult.Refused.class));
@@ -79,9 +81,10 @@ class DeadlinesAndFormatTest {
                             .administration()
                             .changeRule(summing, ScriptedNode.caller())
                             .join())
-                    .hasMessageContaining("upgraded");
+                    .hasCauseInstanceOf(UnavailableException.class);
+            assertThat(node.store().status().ready()).isFalse();
 
-            node.consensus.format = EntryFormat.APPEND_EXTRAS;
+            node.consensus.format = EntryFormat.LEAST_SERVED;
             assertThat(appends).noneMatch(append -> node.commit(append).duplicate());
         }
     }

@@ -2,7 +2,12 @@ package io.kestrel.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.Clause;
@@ -35,10 +40,11 @@ class WholeAppendsTest {
     @ParameterizedTest
     @ValueSource(ints = {EntryFormat.COMPRESSED_SEGMENTS, EntryFormat.NEWEST})
     void everyReadAndDeliverySaysSoInMemoryAndOnDisk(int format, @TempDir Path folder) {
+        boolean isOfAnEarlierRelease = format < EntryFormat.LEAST_SERVED;
         for (int life = 0; life < 2; life++) {
+            if (isOfAnEarlierRelease) writeAppendsIn(format, folder);
             try (ScriptedNode node = new ScriptedNode(folder).committingAtOnce()) {
-                node.consensus.format = format;
-                for (int i = 0; i < 100; i++) append(node);
+                for (int i = 0; i < 100 && !isOfAnEarlierRelease; i++) node.commit(Append.of(nextAppend()));
                 for (int i = 0; i < 400; i++) check(node, selection());
                 for (int i = 0; i < 10; i++) follow(node, query());
             }
@@ -65,13 +71,24 @@ class WholeAppendsTest {
         }
     }
 
-    private void append(ScriptedNode node) {
+    private void writeAppendsIn(int format, Path folder) {
+        try (SegmentLog stored = SegmentLog.open(folder.resolve("log"), LogOptions.tiny())) {
+            for (int i = 0; i < 100; i++) {
+                long term = Math.max(1, stored.termAt(stored.lastIndex()));
+                var append = EncodedAppend.of("key-" + log.size(), nextAppend());
+                Batch batch = Batch.seal(stored.head(), term, 1, List.of(append), List.of(), format);
+                stored.append(List.of(new LogEntry(stored.lastIndex() + 1, term, LogEntry.Kind.BATCH, batch.bytes())));
+            }
+        }
+    }
+
+    private List<Event> nextAppend() {
         List<Event> events = Stream.generate(() -> Event.of("T" + random.nextInt(2), tag()))
                 .limit(1 + random.nextInt(random.nextInt(10) == 0 ? 200 : 5))
                 .toList();
-        node.commit(Append.of(events));
         log.addAll(events);
         events.forEach(_ -> appendEnds.add(log.size()));
+        return events;
     }
 
     private Selection selection() {

@@ -54,8 +54,8 @@ class EarlierReleasesTest extends RealProcessTest {
     private static final List<String> WITH_A_RULE = List.of("bcd52a12", "2f8ca06c", "d09e3105", "e82adefd");
 
     /**
-     * These gave the first three sales follow-ups, which were pending: one that is now due, one that seat 3 drops, and one for the year
-     * 2124. Their consumer mail had settled ten sales, and parked the fifth.
+     * These gave three sales follow-ups, which were pending: one of nine seconds, one like it that seat 200 drops, and one of a
+     * hundred years. Their consumer mail had settled ten sales, and parked the fifth.
      */
     private static final List<String> WITH_WORK_LEFT = List.of("e82adefd");
 
@@ -228,7 +228,7 @@ class EarlierReleasesTest extends RealProcessTest {
         await("two to end", () -> kestrel("status").out().contains("1 pending, 1 committed, 1 dropped, 0 declined"));
         assertThat(at(cluster.leader()).events(Query.ofTypes("Reminded")))
                 .map(stored -> stored.event().tags())
-                .containsExactly(List.of("reminder:1"));
+                .containsExactly(List.of("reminder:198"));
     }
 
     private void assertItsConsumerGoesOn(int sales) {

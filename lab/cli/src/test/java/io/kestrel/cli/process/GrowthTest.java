@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -70,12 +69,11 @@ class GrowthTest extends RealProcessTest {
         assertThat(founder.output()).contains("is refused, and nothing was changed");
     }
 
-    /** The limit includes the first build of the previous release. */
+    /** The limit includes the first build of that release. */
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void ifAnEarlierReleaseHasGrownItThatDiskSellsNothingAndThenCatchesUp() throws IOException {
         PreviousRelease previous = PreviousRelease.findOrBuild(PreviousRelease.WITHOUT_LIMITS);
-        PreviousRelease between = PreviousRelease.findOrBuild();
         Map<String, NodeSpec> ofThisBuild = new HashMap<>();
         cluster = closedAfterwards(LocalCluster.prepare(options(1).customise(spec -> {
             ofThisBuild.put(spec.id(), spec);
@@ -101,16 +99,14 @@ class GrowthTest extends RealProcessTest {
                     "--connect",
                     founder.spec().grpc());
         }
-        Buyers buyers = startBuyers();
-        for (UnaryOperator<NodeSpec> release : List.<UnaryOperator<NodeSpec>>of(between::runs, spec -> spec)) {
-            for (LocalNode node : cluster.nodes()) {
-                node.stop();
-                node.reconfigure(_ -> release.apply(Objects.requireNonNull(ofThisBuild.get(node.id()))));
-                node.start();
-                cluster.awaitReady();
-                buyers.awaitMoreSales();
-            }
+        cluster.stopAll();
+        for (LocalNode node : cluster.nodes()) {
+            node.reconfigure(_ -> Objects.requireNonNull(ofThisBuild.get(node.id())));
+            CommandRun.of("member", "adopt", node.dataDir().toString()).succeeded();
         }
+        cluster.startAll();
+        cluster.awaitReady();
+        Buyers buyers = startBuyers();
         int sales = audit(buyers).size();
         committed(client().append(sale("once", "ada")));
 

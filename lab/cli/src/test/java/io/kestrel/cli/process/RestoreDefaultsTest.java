@@ -2,8 +2,6 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
@@ -178,13 +176,13 @@ class RestoreDefaultsTest extends PromotionFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void thePreviousReleaseRestoresOnlyWhatItCanRead(boolean isTheArchive) throws IOException {
-        Path settings = Files.writeString(dir.resolve("voter.conf"), "max-entry-format = 4");
+        Path settings = Files.writeString(dir.resolve("voter.conf"), "max-entry-format = 5");
         start(archivingTo(archiveFolder().toString(), options(1))
                 .customise(spec -> spec.plusArguments("--config", settings.toString())));
         String place = isTheArchive ? archiveFolder().toString() : backup();
         sellAndSave("A1");
-        byThePreviousRelease(place, "four");
-        assertThat(formatOfARestoreOf(place, "held")).isEqualTo(4);
+        byThePreviousRelease(place, "held-back");
+        assertThat(formatOfARestoreOf(place, "held")).isEqualTo(5);
 
         cluster.stopAll();
         Files.writeString(settings, "");
@@ -193,15 +191,15 @@ class RestoreDefaultsTest extends PromotionFixture {
                 "the format to move",
                 () -> FormatFile.inspect(cluster.node("n1").dataDir(), EntryFormat.NEWEST)
                                 .format()
-                        > 4);
+                        > 5);
         sellAndSave("A2");
 
-        assertThatThrownBy(() -> byThePreviousRelease(place, "five")).hasMessageContaining("entry-format-5");
-        assertThat(dir.resolve("five")).doesNotExist();
+        assertThatThrownBy(() -> byThePreviousRelease(place, "six")).hasMessageContaining("release");
+        assertThat(dir.resolve("six")).doesNotExist();
         restore(place, "own", "--nodes", "1");
         assertThat(formatOfARestoreOf(place, "moved"))
                 .as("what keeps that release from starting on the folder")
-                .isEqualTo(5);
+                .isEqualTo(6);
     }
 
     private int formatOfARestoreOf(String place, String folder) {
@@ -210,7 +208,6 @@ class RestoreDefaultsTest extends PromotionFixture {
         return FormatFile.inspect(data, EntryFormat.NEWEST).format();
     }
 
-    /** Expected to fail: that command copies batches as they come, and writes no mark of their format. */
     @Test
     void alsoIfItTookTheBackupItself() throws IOException {
         start(1);
@@ -218,14 +215,16 @@ class RestoreDefaultsTest extends PromotionFixture {
         LocalNode node = cluster.node("n1");
         await(
                 "the format to move",
-                () -> FormatFile.inspect(node.dataDir(), EntryFormat.NEWEST).format() > 4);
-        PreviousRelease.findOrBuild()
-                .kestrel("backup", backup(), "--connect", node.spec().grpc());
+                () -> FormatFile.inspect(node.dataDir(), EntryFormat.NEWEST).format() > 5);
+        PreviousRelease previous = PreviousRelease.findOrBuild();
 
-        restore(backup(), "own", "--nodes", "1");
-        assumeFalse(
-                catchThrowable(() -> byThePreviousRelease(backup(), "five")) == null,
-                "expected failure: the previous release restores a backup of format 5 that it took itself");
+        assertThatThrownBy(() -> {
+                    previous.kestrel(
+                            "backup", backup(), "--connect", node.spec().grpc());
+                    byThePreviousRelease(backup(), "six");
+                })
+                .hasMessageContaining("release");
+        assertThat(dir.resolve("six")).doesNotExist();
     }
 
     @Test

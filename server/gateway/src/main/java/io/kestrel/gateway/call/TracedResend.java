@@ -29,17 +29,11 @@ public final class TracedResend {
     /**
      * @param ofWholeRequest the {@link ResendKey} that earlier releases give it
      * @param asStored the events with what the node adds to them
-     * @param onlyConditional whether it has a condition and no tracking position
      * @param after that of its condition, if it has one
      * @param rest what the request holds beside its events
      */
     public record Keyless(
-            String ofWholeRequest,
-            List<Event> events,
-            List<Event> asStored,
-            boolean onlyConditional,
-            Position after,
-            Supplier<byte[]> rest) {}
+            String ofWholeRequest, List<Event> events, List<Event> asStored, Position after, Supplier<byte[]> rest) {}
 
     private volatile OptionalLong firstUseNanos = OptionalLong.empty();
     private volatile boolean hasEveryEarlierKey;

@@ -104,7 +104,6 @@ final class DcbRoutes {
                 ofWholeRequest,
                 append.events(),
                 append.events(),
-                !clauses.isEmpty(),
                 clauses.isEmpty() ? Position.START : clauses.getFirst().after(),
                 () -> clauses.isEmpty() ? new byte[0] : bytesOf(clauses.getFirst())));
     }

@@ -1,7 +1,6 @@
 package io.kestrel.gateway.http;
 
 import io.kestrel.gateway.call.Call;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
@@ -47,12 +46,7 @@ final class EventStream {
         };
         UUID history = point.requireValidAt(call);
         var stream = new EventStream(response, history, point, progressAsEvents, wholeAppends);
-        call.subscribe(query, point.after(), stream::open, delivery -> stream.send(delivery, termForIds(call)));
-    }
-
-    /** None while the reader may come back to a node of the previous release, which would refuse such an id for good. */
-    private static long termForIds(Call call) {
-        return call.entryFormat() >= EntryFormat.EXTENDED_RECORDS ? call.appliedTerm() : 0;
+        call.subscribe(query, point.after(), stream::open, delivery -> stream.send(delivery, call.appliedTerm()));
     }
 
     /** An id with no data is no event, but a reader that has had no event yet then names its history when it comes back. */

@@ -63,7 +63,6 @@ final class UmaAppend {
                 ofWholeRequest,
                 events,
                 tracking == null ? events : tracking.stamp(events),
-                condition != null && tracking == null,
                 request.hasCondition() ? UmaWire.clause(request.getCondition()).after() : Position.START,
                 () -> request.toBuilder().clearEvents().build().toByteArray()));
     }

@@ -8,7 +8,6 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
@@ -274,9 +273,6 @@ final class CommitLoop implements AutoCloseable {
         if (pending.findings().asOf() > sequencer.tip()) {
             // The findings may cover events that this epoch never saw.
             pending.giveUp(Unavailable.leaderChanged());
-        } else if (consensus.writableFormat() < EntryFormat.CONTROL_RECORDS && pending.mayCloseKey()) {
-            pending.giveUp(Unavailable.notUpgraded());
-
         } else if ((pending.group.hasExtras() || DeclinedStep.settlesOne(pending.group)) && !maySchedule(epoch)) {
             pending.giveUp(Unavailable.notReady());
         } else if (pending.amountWatch != null && !epoch.followUps.declined.watches.isOpen(pending.amountWatch)) {

@@ -2,7 +2,6 @@ package io.kestrel.node.followup;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.node.delay.ElapsedWatch;
@@ -113,10 +112,7 @@ public final class FollowUpTimer implements AutoCloseable {
         step.clock.logIfDue(step.mayHavePending());
         if (step.clock.wantsToLog()) wakeCommitLoop.run();
 
-        // A cluster that was founded on a backup or an import may have follow-ups before it has agreed on their format.
-        if (step.totals().scheduled() == 0 || delays.writableFormat().getAsInt() < EntryFormat.APPEND_EXTRAS)
-            return LONGEST_REST_MILLIS;
-
+        if (step.totals().scheduled() == 0) return LONGEST_REST_MILLIS;
         if (resolver == null) resolver = new FollowUpResolver(step, tools, pool);
         long restMillis = resolver.offerNextPage(view, logMillis);
         if (step.hasWork(view.end().chain())) wakeCommitLoop.run();

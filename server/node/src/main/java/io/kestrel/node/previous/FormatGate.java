@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * to ask. Only a leader of the previous release does that: one of this release raises the format with its first barrier.
  */
 public record FormatGate(Consensus consensus, PeerNetwork network) {
-    public boolean isOpen() {
-        return consensus.writableFormat() >= EntryFormat.LEAST_SERVED || isBehindAnotherGate();
-    }
 
     /** A read replica whose log begins after the last barrier may not know the format. Its parent does, and gets its appends. */
     private boolean isBehindAnotherGate() {
@@ -26,7 +23,7 @@ public record FormatGate(Consensus consensus, PeerNetwork network) {
     }
 
     public @Nullable String waitingFor() {
-        if (isOpen()) return null;
+        if (consensus.writableFormat() >= EntryFormat.LEAST_SERVED || isBehindAnotherGate()) return null;
         return ("its cluster writes entry format %d, and a rolling upgrade needs format %d. Upgrade or replace each voter that "
                         + "holds the format back: details.voterVersions in the leader's status shows what they read.")
                 .formatted(consensus.writableFormat(), EntryFormat.LEAST_SERVED);

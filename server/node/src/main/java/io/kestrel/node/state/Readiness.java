@@ -6,6 +6,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Unavailable;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Readiness {
 
     private final BooleanSupplier confirmed;
     private final BooleanSupplier chainAgreed;
+    private final Supplier<@Nullable String> formatGate;
     private final LongSupplier entriesBehind;
     private final AppliedLog applied;
     private final IndexedLog indexed;
@@ -37,19 +39,26 @@ public final class Readiness {
     public Readiness(
             BooleanSupplier confirmed,
             BooleanSupplier chainAgreed,
+            Supplier<@Nullable String> formatGate,
             LongSupplier entriesBehind,
             AppliedLog applied,
             IndexedLog indexed) {
         this.entriesBehind = entriesBehind;
         this.confirmed = confirmed;
         this.chainAgreed = chainAgreed;
+        this.formatGate = formatGate;
         this.applied = applied;
         this.indexed = indexed;
     }
 
     /** Whether this node takes part in the cluster, and lacks at most its index. */
     public boolean hasSoundLog() {
-        return !stopping && confirmed.getAsBoolean() && chainAgreed.getAsBoolean();
+        return !stopping && confirmed.getAsBoolean() && chainAgreed.getAsBoolean() && formatFault() == null;
+    }
+
+    /** Null unless its cluster's entry format keeps this node from serving. */
+    public @Nullable String formatFault() {
+        return formatGate.get();
     }
 
     /** Null unless its disk keeps this node from serving. */

@@ -30,7 +30,7 @@ class ReadinessTest {
                 var deadlines = new Deadlines(_ -> {})) {
             var applied = new AppliedLog(log, ChainHead.EMPTY, () -> 0, 1 << 20);
             var indexed = new IndexedLog(deadlines, Runnable::run);
-            var readiness = new Readiness(() -> true, () -> true, () -> entriesBehind, applied, indexed);
+            var readiness = new Readiness(() -> true, () -> true, () -> null, () -> entriesBehind, applied, indexed);
             indexed.publish(index.view());
             assertThat(readiness.isReady()).as("with its log far behind").isFalse();
 
