@@ -74,3 +74,5 @@ while the leader has no room or is not ready. `WorkerOnAFullDiskTest` was seen t
 (`consumer-overloaded-node-takes-a-live-worker-for-dead`). Callers that came in bursts mostly left it a gap. No fix was built. Admitting every confirmation would let a client take any amount of memory.
 Resting the timers while the leader sheds would not cover a follower's refusals, and would keep a dead worker's keys through any overload. The one to try is a
 small reserve of memory for confirmations.
+
+Parking and overload have since been fixed, and the rest is among the assumptions: see [FIX6](FIX6-handlers-of-one-key-overlap.md).
