@@ -17,6 +17,12 @@ _WITH_BASE = 7
 _OF_PREVIOUS_RELEASE = 8
 
 
+def has_parent(history: str) -> bool:
+    """Whether its id says that a fork began it."""
+    uuid = UUID(history)
+    return uuid.version == _WITH_BASE and bool(uuid.int >> 75 & 1)
+
+
 class _Range(NamedTuple):
     """The cursor `base + n` is the position `start + n`, as far as the position `kept_through`."""
 

@@ -2,7 +2,7 @@
 
 import threading
 
-from ._cursors import UNFORKED, Cursors
+from ._cursors import UNFORKED, Cursors, has_parent
 from ._errors import Invalid
 from ._lineage import Crossing, Lineage, allows_reader, proves
 from ._proto.admin_pb2 import Ancestor, NodeStatus
@@ -50,7 +50,9 @@ class Pin:
                     self._crossings += (Crossing(self._lineage.cursors, self.last_seen),)
             elif self.history not in (None, node.history):
                 return
-            self._lineage = Lineage(node.history, node.ancestors, self._crossings, self._given)
+            # Otherwise the node has yet to learn them.
+            if node.ancestors or not has_parent(node.history):
+                self._lineage = Lineage(node.history, node.ancestors, self._crossings, self._given)
             self.history = node.history
 
     @property
@@ -61,7 +63,7 @@ class Pin:
     def lineage(self) -> Lineage:
         with self._lock:
             if self._lineage is None:
-                raise AssertionError("a node is chosen only once the history is pinned")
+                raise Setback("no node has listed the ancestors of its history", refused=True)
             return self._lineage
 
     def has_left(self, history: str) -> bool:

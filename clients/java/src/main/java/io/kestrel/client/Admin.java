@@ -170,10 +170,13 @@ public final class Admin {
 
     /** One page of the follow-ups that rules have declined, and that have been neither retried nor dismissed. */
     public DeclinedFollowUps declinedFollowUps(Position after) {
-        var request = AdminWire.ListDeclinedFollowUpsRequest.newBuilder()
-                .setAfter(after.value())
-                .build();
-        return DeclinedWire.fromWire(askUntilTimeout(AdminGrpc.getListDeclinedFollowUpsMethod(), request));
+        var found = askUntilTimeout(
+                AdminGrpc.getListDeclinedFollowUpsMethod(),
+                lineage -> AdminWire.ListDeclinedFollowUpsRequest.newBuilder()
+                        .setAfter(lineage.valueOf("after", after, 0))
+                        .build(),
+                () -> {});
+        return Handouts.of(found.lineage(), DeclinedWire.fromWire(found.answer()));
     }
 
     /**
@@ -182,19 +185,25 @@ public final class Admin {
      * @param force commits it although later events carry its tags
      */
     public Settlement retryFollowUp(Position position, boolean force) {
-        var request = AdminWire.RetryFollowUpRequest.newBuilder()
-                .setPosition(position.value())
-                .setForce(force)
-                .build();
-        return DeclinedWire.fromWire(askUntilTimeout(AdminGrpc.getRetryFollowUpMethod(), request));
+        var settled = askUntilTimeout(
+                AdminGrpc.getRetryFollowUpMethod(),
+                lineage -> AdminWire.RetryFollowUpRequest.newBuilder()
+                        .setPosition(lineage.valueOf("position", position, 0))
+                        .setForce(force)
+                        .build(),
+                () -> {});
+        return DeclinedWire.fromWire(settled.answer());
     }
 
     /** Gives a declined follow-up up for good, unless a retry has committed it. It is safe to repeat. */
     public Settlement dismissFollowUp(Position position) {
-        var request = AdminWire.DismissFollowUpRequest.newBuilder()
-                .setPosition(position.value())
-                .build();
-        return DeclinedWire.fromWire(askUntilTimeout(AdminGrpc.getDismissFollowUpMethod(), request));
+        var settled = askUntilTimeout(
+                AdminGrpc.getDismissFollowUpMethod(),
+                lineage -> AdminWire.DismissFollowUpRequest.newBuilder()
+                        .setPosition(lineage.valueOf("position", position, 0))
+                        .build(),
+                () -> {});
+        return DeclinedWire.fromWire(settled.answer());
     }
 
     /**
@@ -209,8 +218,9 @@ public final class Admin {
     public Position change(RuleChange change, Runnable beforeSending) {
         Limits.validate(change);
         try {
-            return Position.of(askUntilTimeout(AdminGrpc.getChangeRuleMethod(), RuleWire.toWire(change), beforeSending)
-                    .getPosition());
+            var changed =
+                    askUntilTimeout(AdminGrpc.getChangeRuleMethod(), any -> RuleWire.toWire(change), beforeSending);
+            return changed.lineage().handOut(Position.of(changed.answer().getPosition()));
         } catch (UnavailableException e) {
             throw new UnavailableException(
                     "The change with the key %s may or may not take effect: %s".formatted(change.key(), e.getMessage()),
@@ -301,12 +311,12 @@ public final class Admin {
     }
 
     private <Q extends MessageLite, A> A askUntilTimeout(MethodDescriptor<Q, A> method, Q request) {
-        return askUntilTimeout(method, request, () -> {});
+        return askUntilTimeout(method, any -> request, () -> {}).answer();
     }
 
     /** For calls that are safe to repeat. A {@link NodeHandle} still makes only one attempt. */
-    private <Q extends MessageLite, A> A askUntilTimeout(
-            MethodDescriptor<Q, A> method, Q request, Runnable beforeSending) {
+    private <Q extends MessageLite, A> Unary.Answered<A> askUntilTimeout(
+            MethodDescriptor<Q, A> method, Function<Lineage, Q> request, Runnable beforeSending) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         boolean inDoubt = false;
         while (true) {
@@ -323,7 +333,7 @@ public final class Admin {
                             .thenCompose(found -> {
                                 sent.set(true);
                                 beforeSending.run();
-                                return Unary.callUnlessSilent(
+                                return Unary.callWithPositions(
                                         route, node, method, request, Duration.ofNanos(endNanos - System.nanoTime()));
                             })
                             .whenComplete((answer, failure) -> {

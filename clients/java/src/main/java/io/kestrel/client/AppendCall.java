@@ -10,11 +10,9 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
-import io.kestrel.model.Clause;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
-import io.kestrel.model.Position;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
@@ -24,7 +22,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An append or a group, which is sent again unchanged until every member has a final answer. */
@@ -54,7 +51,11 @@ final class AppendCall extends Call<List<AppendResult>> {
     /** Until it ends, if it keeps an order. */
     TagOrder.@Nullable Place place;
 
-    private final Group request;
+    private final Group given;
+
+    /** With positions of the client's history. */
+    private Group request;
+
     private final boolean abandons;
     private final @Nullable AppendResult[] settled;
 
@@ -71,6 +72,7 @@ final class AppendCall extends Call<List<AppendResult>> {
     AppendCall(
             Route route, Group request, boolean abandons, long deadlineNanos, Receiver<List<AppendResult>> receiver) {
         super(route, Kind.APPEND, deadlineNanos, receiver);
+        this.given = request;
         this.request = request;
         this.abandons = abandons;
         this.settled = new AppendResult[request.members().size()];
@@ -111,7 +113,7 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     protected void answerInDoubt(Unknown why) {
-        receiver.onAnswer(request.answerAll(why));
+        receiver.onAnswer(given.answerAll(why));
     }
 
     private static boolean isLone(Group request) {
@@ -134,18 +136,13 @@ final class AppendCall extends Call<List<AppendResult>> {
     }
 
     @Override
-    Position furthestGiven() {
-        return route.pin.furthestStored(Stream.concat(
-                        Stream.of(request.shared()), request.members().stream().map(Append::condition))
-                .flatMap(condition -> condition.clauses().stream())
-                .map(Clause::after));
+    void convertPositions(Lineage lineage) {
+        request = GivenPositions.in(lineage, given);
     }
 
     @Override
-    void handOut(List<AppendResult> results) {
-        for (int i = 0; i < results.size(); i++) {
-            if (results.get(i) instanceof Committed committed) route.pin.handOut(committed.last());
-        }
+    List<AppendResult> handOut(Lineage lineage, List<AppendResult> results) {
+        return Handouts.answers(lineage, results);
     }
 
     @Override

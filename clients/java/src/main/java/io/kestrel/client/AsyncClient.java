@@ -99,6 +99,10 @@ public final class AsyncClient {
         return new Subscription(route, query, after);
     }
 
+    public Subscription subscribe(Query query, Position after, long term) {
+        return new Subscription(route, query, after, null, term, null);
+    }
+
     public Subscription subscribe(Query query, Position after, UUID history) {
         return subscribe(query, after, history, 0);
     }
@@ -112,7 +116,7 @@ public final class AsyncClient {
      * the client is closed, and fails if the subscription or the visitor does.
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
-        Subscription subscription = new Subscription(route, query, after, route.pin.historyOf(after), 0, visitor);
+        Subscription subscription = new Subscription(route, query, after, null, 0, visitor);
         CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;
@@ -123,7 +127,9 @@ public final class AsyncClient {
     }
 
     public Position lastSeen() {
-        return Position.of(route.lastSeen());
+        // In this order, since what has been seen holds in any later history.
+        Position seen = Position.of(route.lastSeen());
+        return route.pin.lineage().handOut(seen);
     }
 
     public Optional<UUID> history() {
@@ -131,7 +137,21 @@ public final class AsyncClient {
     }
 
     public Position positionIn(UUID history, Position position) {
-        return route.pin.positionIn(history, position);
+        return route.pin.lineage().positionIn(history, position.value());
+    }
+
+    public Optional<Position> positionOf(Position given) {
+        return positionOf(given, 0);
+    }
+
+    public Optional<Position> positionOf(Position given, long term) {
+        Lineage lineage = route.pin.lineage();
+        if (lineage.history == null) return Optional.empty();
+        return Optional.of(lineage.handOut(Position.of(lineage.valueOf("position", given, term))));
+    }
+
+    public long lastSeenTerm() {
+        return history().map(route.pin::termIn).orElse(0L);
     }
 
     public ClientStats stats() {

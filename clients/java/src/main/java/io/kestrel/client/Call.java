@@ -2,9 +2,9 @@ package io.kestrel.client;
 
 import io.kestrel.client.flow.Receiver;
 import io.kestrel.client.flow.Task;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.InvalidRequestException;
-import io.kestrel.model.Position;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
 import java.time.Duration;
@@ -24,9 +24,8 @@ abstract class Call<T> extends Task {
     final Kind kind;
     final Route route;
 
-    /** The history that its positions belong to; null for whichever the client has pinned. */
-    @Nullable
-    UUID madeIn;
+    /** The client has itself seen the positions in it, so they hold in any history that it moves to. */
+    private boolean hasOwnPositions;
 
     /** If it is set, the call is sent to no other history. */
     @Nullable
@@ -54,13 +53,21 @@ abstract class Call<T> extends Task {
         this.receiver = receiver;
         this.route = route;
         this.kind = kind;
-        this.madeIn = route.pin.historyOfACall();
     }
 
-    /** The client has itself seen the positions in it, so they hold in any history that it moves to. */
     final Call<T> withOwnPositions() {
-        madeIn = null;
+        hasOwnPositions = true;
         return this;
+    }
+
+    /** Before each attempt. Returns why its caller's positions may not be sent to the client's present history, or null. */
+    final @Nullable Invalid convertPositions() {
+        try {
+            if (!hasOwnPositions) convertPositions(route.pin.lineage());
+            return null;
+        } catch (InvalidRequestException lost) {
+            return lost.answer();
+        }
     }
 
     /** Checked here as well as in the node, since one oversized message would end the stream for every call on it. */
@@ -75,11 +82,10 @@ abstract class Call<T> extends Task {
     /** The furthest position that the answer proves to be committed. */
     abstract long reach(T value);
 
-    /** Shows {@link Pin#handOut} the positions from which a caller goes on. */
-    abstract void handOut(T value);
+    /** Always from the request as it was given, since a cursor may be of a history that the client has only now heard of. */
+    abstract void convertPositions(Lineage lineage);
 
-    /** The furthest position that its caller has put into it, and may have stored. */
-    abstract Position furthestGiven();
+    abstract T handOut(Lineage lineage, T value);
 
     /** Answers with the best that is known. */
     abstract void answerAnyway();
@@ -121,8 +127,7 @@ abstract class Call<T> extends Task {
         }
         if (value == null) return false;
         route.succeeded(this, reach(value));
-        handOut(value);
-        if (end()) answer(value);
+        if (end()) answer(handOut(route.pin.lineage(), value));
         return true;
     }
 

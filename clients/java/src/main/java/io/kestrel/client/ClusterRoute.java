@@ -30,6 +30,7 @@ final class ClusterRoute extends Route {
 
     final Members members;
     private final Discovery discovery;
+    private final LineageSearch lineageSearch = new LineageSearch(this);
     private final Strays strays = new Strays(this);
     private final Retries appendRetries = new Retries(this::resend);
     private final Retries readRetries = new Retries(this::resend);
@@ -58,6 +59,17 @@ final class ClusterRoute extends Route {
         this.limits = new CallLimits(mostCalls, shedsExcess);
         this.members = new Members(this, seeds.addresses(), zone);
         this.discovery = new Discovery(this, members, seeds, history);
+    }
+
+    @Override
+    @Nullable
+    RuntimeException obstacleToLineage() {
+        return discovery.isDone() ? lineageSearch.obstacle() : discovery.obstacle();
+    }
+
+    @Override
+    boolean hasLineage() {
+        return pin.lineage().history != null;
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
@@ -99,8 +111,13 @@ final class ClusterRoute extends Route {
             discovery.hold(call);
             return;
         }
-        Invalid objection = call.internal ? null : objectionTo(call.madeIn, call::furthestGiven);
+        if (!hasLineage() && !call.internal) {
+            lineageSearch.hold(call);
+            return;
+        }
+        Invalid objection = call.internal ? null : pin.objectionToCalls();
         if (objection == null) objection = pin.objectionUnlessIn(call.onlyIn);
+        if (objection == null) objection = call.convertPositions();
         if (objection != null) {
             turnAway(call, objection);
             return;
@@ -184,8 +201,9 @@ final class ClusterRoute extends Route {
 
     @Override
     void tick(long nowNanos) {
-        if (discovery.isDone()) members.refreshIfDue();
-        else discovery.tick();
+        if (!discovery.isDone()) discovery.tick();
+        else if (!hasLineage()) lineageSearch.tick();
+        else members.refreshIfDue();
         if (isReviewing()) review();
         appendRetries.tick(nowNanos);
         readRetries.tick(nowNanos);
@@ -194,7 +212,7 @@ final class ClusterRoute extends Route {
     }
 
     private void review() {
-        alert = !discovery.isDone() || !appendRetries.isEmpty() || !readRetries.isEmpty() || limits.hasWaiting();
+        alert = !hasLineage() || !appendRetries.isEmpty() || !readRetries.isEmpty() || limits.hasWaiting();
         seenLongAgo = seenLately;
         seenLately = lastSeen();
         boolean appendsStuck = !appendRetries.isEmpty() && loop.ticks() - appendAnsweredTick >= slackTicks();
@@ -301,7 +319,12 @@ final class ClusterRoute extends Route {
 
     @Override
     void learn(NodeStatus status) {
-        if (isClosed() || !pin.follow(status)) return;
+        if (isClosed()) return;
+        if (pin.follow(status)) startOver();
+        if (hasLineage()) lineageSearch.finish();
+    }
+
+    private void startOver() {
         // Nothing more may be heard of the history that was left: it could lie beyond the fork point.
         headSearch.startOver();
         members.startOver();

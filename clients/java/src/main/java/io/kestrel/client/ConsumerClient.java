@@ -3,7 +3,6 @@ package io.kestrel.client;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
-import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Causes;
 import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
@@ -27,13 +26,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /**
  * Defines consumers and works for them. Each call blocks, and is sent again, to other nodes if need be, until the client's timeout. It
@@ -58,29 +56,16 @@ public final class ConsumerClient {
     /** Creates a consumer, unless it exists. Only its {@code maxAttempts} and {@code ackWithin} can change. It takes a token that grants {@code rules}. */
     public void put(ConsumerDefinition consumer) {
         ConsumerLimits.validate(consumer);
-        if (consumer.after().value() > 0) requireOfThisHistory(consumer.after());
-        change(ConsumersGrpc.getPutMethod(), ConsumerWire.toWire(consumer));
-    }
-
-    private void requireOfThisHistory(Position given) {
-        UUID madeIn = route.pin.historyOfACall();
-        ask(
-                Route.deadline(timeout),
-                Duration.ZERO,
-                (node, left) -> Unary.ownStatus(route, node, shareOf(left)).thenAccept(status -> {
-                    if (route.discovery() != null)
-                        throw Failures.unavailable(status.node() + " is not ready: " + status.waitingFor());
-                    Invalid objection = route.objectionTo(madeIn, () -> route.pin.furthestStored(Stream.of(given)));
-                    if (objection != null) throw new InvalidRequestException(objection);
-                }),
-                late -> {});
+        change(
+                ConsumersGrpc.getPutMethod(),
+                lineage -> ConsumerWire.toWire(consumer.after(GivenPositions.of(lineage, "after", consumer.after()))));
     }
 
     /** Forgets its position and its parked messages. Returns whether it existed. */
     public boolean delete(String consumer) {
         return change(
                         ConsumersGrpc.getDeleteMethod(),
-                        ConsumersWire.DeleteConsumerRequest.newBuilder()
+                        any -> ConsumersWire.DeleteConsumerRequest.newBuilder()
                                 .setConsumer(consumer)
                                 .build())
                 .getChanged();
@@ -88,10 +73,10 @@ public final class ConsumerClient {
 
     /** In the order of their names. */
     public List<ConsumerStatus> list() {
-        return ask(ConsumersGrpc.getListMethod(), ConsumersWire.ListConsumersRequest.getDefaultInstance())
-                .getConsumersList()
-                .stream()
-                .map(ConsumerWire::fromWire)
+        var found = askWithPositions(
+                ConsumersGrpc.getListMethod(), any -> ConsumersWire.ListConsumersRequest.getDefaultInstance());
+        return found.answer().getConsumersList().stream()
+                .map(status -> Handouts.of(found.lineage(), ConsumerWire.fromWire(status)))
                 .toList();
     }
 
@@ -161,12 +146,13 @@ public final class ConsumerClient {
                 .build();
         long deadlineNanos = Route.deadline(timeout.plus(wait));
         // An attempt gets all the time that is left, since its messages would be lost with it.
-        Encoded answer = ask(
+        Unary.Answered<Encoded> answered = ask(
                 deadlineNanos,
                 wait,
-                (node, left) -> Unary.callUnlessSilent(route, node, MessagesCodec.RECEIVE, request, left),
-                late -> giveBack(consumer, read(consumer, late).messages()));
-        ReceivedMessages received = read(consumer, answer);
+                (node, left) -> Unary.callWithPositions(route, node, MessagesCodec.RECEIVE, any -> request, left),
+                late -> giveBack(consumer, read(consumer, late.answer()).messages()));
+        Encoded answer = answered.answer();
+        ReceivedMessages received = Handouts.of(answered.lineage(), read(consumer, answer));
         try {
             see(received.messages(), answer, deadlineNanos);
         } catch (UnavailableException heldUp) {
@@ -239,33 +225,33 @@ public final class ConsumerClient {
 
     /** The oldest thousand after a position. Only an empty list shows the end. */
     public List<ParkedMessage> parked(String consumer, Position after) {
-        var request = ConsumersWire.ListParkedRequest.newBuilder()
-                .setConsumer(consumer)
-                .setAfter(after.value());
-        return ask(ConsumersGrpc.getListParkedMethod(), request.build()).getParkedList().stream()
-                .map(ConsumerWire::fromWire)
+        var found = askWithPositions(
+                ConsumersGrpc.getListParkedMethod(),
+                lineage -> ConsumersWire.ListParkedRequest.newBuilder()
+                        .setConsumer(consumer)
+                        .setAfter(lineage.valueOf("after", after, 0))
+                        .build());
+        return found.answer().getParkedList().stream()
+                .map(parked -> Handouts.of(found.lineage(), ConsumerWire.fromWire(parked)))
                 .toList();
     }
 
     /** Has every parked message delivered again, and returns how many there are. */
     public long replay(String consumer) {
-        return change(ConsumersGrpc.getReplayMethod(), unpark(consumer).build()).getMessages();
+        return change(ConsumersGrpc.getReplayMethod(), any -> unpark(consumer).build())
+                .getMessages();
     }
 
     /** Returns whether a message was parked at this position. */
     public boolean replay(String consumer, Position position) {
-        return change(
-                                ConsumersGrpc.getReplayMethod(),
-                                unpark(consumer).setPosition(position.value()).build())
+        return change(ConsumersGrpc.getReplayMethod(), unpark(consumer, position))
                         .getMessages()
                 > 0;
     }
 
     /** Gives a parked message up for good, and returns whether there was one at this position. */
     public boolean discard(String consumer, Position position) {
-        return change(
-                                ConsumersGrpc.getDiscardMethod(),
-                                unpark(consumer).setPosition(position.value()).build())
+        return change(ConsumersGrpc.getDiscardMethod(), unpark(consumer, position))
                         .getMessages()
                 > 0;
     }
@@ -276,6 +262,12 @@ public final class ConsumerClient {
 
     private static ConsumersWire.UnparkRequest.Builder unpark(String consumer) {
         return ConsumersWire.UnparkRequest.newBuilder().setConsumer(consumer);
+    }
+
+    private static Function<Lineage, ConsumersWire.UnparkRequest> unpark(String consumer, Position position) {
+        return lineage -> unpark(consumer)
+                .setPosition(lineage.valueOf("position", position, 0))
+                .build();
     }
 
     private static List<String> tokens(List<Receipt> receipts) {
@@ -289,11 +281,22 @@ public final class ConsumerClient {
     }
 
     /** All attempts have one key, so that one which is delayed changes nothing. */
-    private <Q extends Message, A> A change(MethodDescriptor<Q, A> method, Q request) {
-        var key = request.getDescriptorForType().findFieldByName("key");
-        @SuppressWarnings("unchecked")
-        Q keyed = (Q) request.toBuilder().setField(key, Keys.next()).build();
-        return ask(method, keyed);
+    @SuppressWarnings("unchecked")
+    private <Q extends Message, A> A change(MethodDescriptor<Q, A> method, Function<Lineage, Q> request) {
+        String key = Keys.next();
+        Function<Q, Q> keyed = plain -> (Q) plain.toBuilder()
+                .setField(plain.getDescriptorForType().findFieldByName("key"), key)
+                .build();
+        return askWithPositions(method, request.andThen(keyed)).answer();
+    }
+
+    private <Q extends MessageLite, A> Unary.Answered<A> askWithPositions(
+            MethodDescriptor<Q, A> method, Function<Lineage, Q> request) {
+        return ask(
+                Route.deadline(timeout),
+                Duration.ZERO,
+                (node, left) -> Unary.callWithPositions(route, node, method, request, shareOf(left)),
+                late -> {});
     }
 
     private <Q extends MessageLite, A> A ask(MethodDescriptor<Q, A> method, Q request) {

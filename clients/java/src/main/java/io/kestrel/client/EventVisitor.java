@@ -8,6 +8,6 @@ import io.kestrel.model.Position;
  * are only lent: copy what must outlive the call. It runs on the client's event loop, and must not block.
  */
 public interface EventVisitor extends PackedEvents.Fields {
-    /** Every match up to here has now been shown. Store this position to resume after it. */
+    /** Every match up to here has now been shown. Store its cursor to resume after it. */
     void through(Position position);
 }

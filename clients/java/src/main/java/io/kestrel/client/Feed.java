@@ -171,7 +171,7 @@ final class Feed<T> {
 
     void tick() {
         if (finished) return;
-        if (route.discovery() == null && endsWhereItStands()) return;
+        if (route.hasLineage() && endsWhereItStands()) return;
         boolean starved = failuresInARow > 0 && arrivedBytes < AHEAD_BYTES;
         if (starved && !source.isFinite() && route.loop.ticks() >= warnAtTick)
             route.warnOfStuckSubscription(String.valueOf(problem));
@@ -203,9 +203,8 @@ final class Feed<T> {
     }
 
     private void connect() {
-        Discovery discovery = route.discovery();
-        if (discovery != null) {
-            RuntimeException obstacle = discovery.obstacle();
+        if (!route.hasLineage()) {
+            RuntimeException obstacle = route.obstacleToLineage();
             if (obstacle == null) return;
             problem = obstacle.getMessage();
             pauseOrEnd(obstacle);

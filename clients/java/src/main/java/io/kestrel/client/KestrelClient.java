@@ -109,13 +109,21 @@ public final class KestrelClient implements AutoCloseable {
         return Loop.await(() -> async.lookUp(key, consistency));
     }
 
-    /** Follows the log until it is closed, moving to another node whenever its own fails. */
+    /**
+     * Follows the log until it is closed, moving to another node whenever its own fails. To resume later, store the {@linkplain
+     * Position#cursor cursor}. If a fork has lost that, the subscription ends with {@code OTHER_HISTORY}.
+     */
     public Subscription subscribe(Query query, Position after) {
         return async.subscribe(query, after);
     }
 
+    /** @param term what {@link #lastSeenTerm} was once {@code after} had been delivered */
+    public Subscription subscribe(Query query, Position after, long term) {
+        return async.subscribe(query, after, term);
+    }
+
     /**
-     * The same from a stored checkpoint. If the cluster has a later history by now, it carries on only if it may, and the
+     * The same from a position that was stored with its history. If the cluster has a later history by now, it carries on only if it may, and the
      * events up to {@code after} are the same there. Otherwise it ends with {@code OTHER_HISTORY}.
      *
      * @param history what {@link #history} was once {@code after} had been delivered
@@ -148,10 +156,12 @@ public final class KestrelClient implements AutoCloseable {
         return async.lastSeen();
     }
 
-    /**
-     * The history that this client is pinned to, once a node has answered. It changes when the client carries on after a vouch,
-     * so store it anew with each position.
-     */
+    /** Store it beside a cursor. It proves that a vouch has kept even the last commits. It is 0 if no node has said. */
+    public long lastSeenTerm() {
+        return async.lastSeenTerm();
+    }
+
+    /** The history that this client is pinned to, once a node has answered. It changes when the client carries on after a vouch. */
     public Optional<UUID> history() {
         return async.history();
     }
@@ -161,15 +171,27 @@ public final class KestrelClient implements AutoCloseable {
      * If that is among them, the client has moved on in between.
      */
     public List<Ancestor> ancestors() {
-        return route.pin.ancestors();
+        return route.pin.lineage().ancestors;
+    }
+
+    /** An equal position that any client takes for one of that history, and not for a cursor. */
+    public Position positionIn(UUID history, Position position) {
+        return async.positionIn(history, position);
     }
 
     /**
-     * An equal position that this client takes for one of its present {@link #history}, although it was {@linkplain
-     * Builder#history given} an earlier one. If you name any other history, this changes nothing.
+     * Where a cursor, or a position of an earlier history, lies in this client's. Use it to compare one with the positions of events.
+     * It makes no call, and is empty until a node has answered.
+     *
+     * @throws io.kestrel.model.InvalidRequestException if a fork has lost it
      */
-    public Position positionIn(UUID history, Position position) {
-        return async.positionIn(history, position);
+    public Optional<Position> positionOf(Position given) {
+        return async.positionOf(given);
+    }
+
+    /** @param term what {@link #lastSeenTerm} was when it was stored */
+    public Optional<Position> positionOf(Position given, long term) {
+        return async.positionOf(given, term);
     }
 
     /**
@@ -238,10 +260,10 @@ public final class KestrelClient implements AutoCloseable {
         }
 
         /**
-         * The history to which stored positions belong. Without it, the first one heard is pinned.
+         * The history to begin in. Without it, the first one heard is pinned.
          *
          * <p>This makes a restore or an accepted loss show also if it happened while the application was down; that
-         * gain has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No
+         * gain has no figure. Off because a new application knows no id yet. Give it to stop after any loss. No
          * journal entry covers the option; journal/histories.md says why a history changes.
          */
         public Builder history(UUID id) {

@@ -46,7 +46,10 @@ final class LastMatch {
 
     /** Whether only {@link #compare} can tell if the subscription may carry on from that position of that history. */
     boolean decides(@Nullable UUID history, Position through) {
-        return route.pin.isUnproved(history, through) && (event != null || !route.pin.isUnproved(history, start));
+        Lineage lineage = route.pin.lineage();
+        return history != null
+                && lineage.isUnproved(history, through)
+                && (event != null || !lineage.isUnproved(history, start));
     }
 
     /** Why a comparison will never end, or null. */

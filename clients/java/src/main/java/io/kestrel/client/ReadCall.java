@@ -6,21 +6,23 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
-import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A read or a key look-up. It changes nothing, so it can be tried anywhere, any number of times. */
 abstract class ReadCall<T> extends Call<T> {
     /** What its caller asked for, and no less than this client has seen. */
-    final Consistency consistency;
+    Consistency consistency;
+
+    private final Consistency wanted;
+    private final long seenBefore;
 
     /** A buyer waits for it, and should not sit out a read replica's pause or lag. */
     final boolean ofADecision;
@@ -32,12 +34,23 @@ abstract class ReadCall<T> extends Call<T> {
 
     private ReadCall(Route route, Consistency wanted, boolean ofADecision, long deadlineNanos, Receiver<T> receiver) {
         super(route, Kind.READ, deadlineNanos, receiver);
-        this.consistency = route.notGoingBack(wanted);
+        this.wanted = wanted;
+        this.seenBefore = route.lastSeen();
+        this.consistency = Route.notGoingBack(wanted, seenBefore);
         this.ofADecision = ofADecision;
     }
 
+    @Override
+    void convertPositions(Lineage lineage) {
+        consistency = Route.notGoingBack(GivenPositions.in(lineage, wanted), seenBefore);
+    }
+
     static final class OfEvents extends ReadCall<ReadResult> {
-        final Read read;
+        private final Read read;
+
+        /** With positions of the client's history. */
+        List<Selection> selections;
+
         private final boolean whole;
 
         /** @param whole whether to fetch the rest of an answer that its node has cut short for its size */
@@ -50,6 +63,7 @@ abstract class ReadCall<T> extends Call<T> {
                 Receiver<ReadResult> receiver) {
             super(route, read.consistency(), ofADecision, deadlineNanos, receiver);
             this.read = read;
+            this.selections = read.selections();
             this.whole = whole;
         }
 
@@ -66,7 +80,7 @@ abstract class ReadCall<T> extends Call<T> {
 
         @Override
         void writeTo(RequestsMessage message, long id, int timeoutMillis, int attempt) {
-            message.addRead(id, timeoutMillis, read.selections(), consistency);
+            message.addRead(id, timeoutMillis, selections, consistency);
         }
 
         @Override
@@ -80,13 +94,15 @@ abstract class ReadCall<T> extends Call<T> {
         }
 
         @Override
-        Position furthestGiven() {
-            return furthestIn(route.pin, read.selections(), read.consistency());
+        void convertPositions(Lineage lineage) {
+            super.convertPositions(lineage);
+            selections = new ArrayList<>(read.selections());
+            selections.replaceAll(selection -> GivenPositions.in(lineage, selection));
         }
 
         @Override
-        void handOut(ReadResult result) {
-            route.pin.handOut(result.head());
+        ReadResult handOut(Lineage lineage, ReadResult result) {
+            return Handouts.of(lineage, result);
         }
 
         @Override
@@ -110,12 +126,10 @@ abstract class ReadCall<T> extends Call<T> {
 
     static final class OfAKey extends ReadCall<KeyLookup> {
         private final String key;
-        private final Consistency wanted;
 
         OfAKey(Route route, String key, Consistency wanted, long deadlineNanos, Receiver<KeyLookup> receiver) {
             super(route, wanted, false, deadlineNanos, receiver);
             this.key = key;
-            this.wanted = wanted;
         }
 
         @Override
@@ -135,13 +149,8 @@ abstract class ReadCall<T> extends Call<T> {
         }
 
         @Override
-        Position furthestGiven() {
-            return furthestIn(route.pin, List.of(), wanted);
-        }
-
-        @Override
-        void handOut(KeyLookup found) {
-            route.pin.handOut(found.head());
+        KeyLookup handOut(Lineage lineage, KeyLookup found) {
+            return Handouts.of(lineage, found);
         }
 
         @Override
@@ -156,12 +165,6 @@ abstract class ReadCall<T> extends Call<T> {
         var call = new OfEvents(route, Read.of().with(consistency), false, false, deadlineNanos, receiver);
         call.internal = true;
         return call;
-    }
-
-    static Position furthestIn(Pin pin, List<Selection> selections, Consistency consistency) {
-        Position wanted = consistency instanceof Consistency.AtLeast atLeast ? atLeast.position() : Position.START;
-        return pin.furthestStored(
-                Stream.concat(Stream.of(wanted), selections.stream().map(Selection::after)));
     }
 
     /** Whether a node may have to walk the index for it. */

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,14 +102,15 @@ abstract class Route implements Task.Owner {
         return null;
     }
 
-    /**
-     * Why a call may not be sent, or null.
-     *
-     * @param madeIn the history that its positions belong to
-     */
-    final @Nullable Invalid objectionTo(@Nullable UUID madeIn, Supplier<Position> furthest) {
-        Invalid toAll = pin.objectionToCalls();
-        return toAll != null || !pin.isOrigin(madeIn) ? toAll : pin.objectionToReader(madeIn, furthest.get());
+    /** Whether it is known what a caller's positions mean. */
+    boolean hasLineage() {
+        return true;
+    }
+
+    /** Why not, once a node has said. */
+    @Nullable
+    RuntimeException obstacleToLineage() {
+        return null;
     }
 
     /** Answers as a node would that turns this attempt away. An earlier one stays in doubt. */
@@ -183,8 +183,7 @@ abstract class Route implements Task.Owner {
         return System.nanoTime() + timeout.toNanos();
     }
 
-    final Consistency notGoingBack(Consistency wanted) {
-        long seen = lastSeen();
+    static Consistency notGoingBack(Consistency wanted, long seen) {
         boolean behind = wanted instanceof Consistency.AtLeast atLeast
                 && atLeast.position().value() < seen;
         return behind ? Consistency.atLeast(Position.of(seen)) : wanted;

@@ -21,7 +21,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A read of any length, as of one head, fetched as it is consumed. It can be iterated once, and blocks. The client's timeout bounds the wait for each page. */
@@ -41,7 +40,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         Limits.validate(selection.query());
         if (!selection.mode().returnsEvents())
             throw new IllegalArgumentException("a count, a sum or the newest match is read, not scanned");
-        Source source = new Source(route, selection, route.notGoingBack(consistency));
+        Source source = new Source(route, selection, consistency);
         feed = new Feed<>(
                 route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);
         pageTimeout = route.triesAgain() ? timeout : null;
@@ -92,16 +91,18 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
 
     private static final class Source implements Feed.Source<Matches> {
         private final Route route;
-        private final @Nullable UUID madeIn;
-        private final Position furthestGiven;
+        private final Selection given;
+        private final Consistency wanted;
+        private final long seenBefore;
         private Selection rest;
         private Consistency consistency;
         private volatile @Nullable Position head;
 
         Source(Route route, Selection selection, Consistency consistency) {
             this.route = route;
-            this.madeIn = route.pin.historyOfACall();
-            this.furthestGiven = ReadCall.furthestIn(route.pin, List.of(selection), consistency);
+            this.given = selection;
+            this.wanted = consistency;
+            this.seenBefore = route.lastSeen();
             this.rest = selection;
             this.consistency = consistency;
         }
@@ -120,15 +121,15 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
 
         @Override
         public Matches decode(EventPage message, byte[] bytes, int length) throws IOException {
-            Position fixed = Objects.requireNonNullElse(head, message.reach());
-            if (head == null) route.pin.handOut(fixed);
+            Lineage lineage = route.pin.lineage();
+            Position fixed = Objects.requireNonNullElse(head, lineage.handOut(message.reach()));
             head = fixed;
             route.see(fixed.value(), AppliedTerm.in(bytes, length));
             Matches matches = message.matches();
             rest = WholeReads.rest(rest, matches.events(), fixed);
             if (message.searchedTo() > 0) rest = rest.beyond(Position.of(message.searchedTo()));
             consistency = Consistency.atLeast(fixed);
-            return matches;
+            return Handouts.of(lineage, matches);
         }
 
         @Override
@@ -145,8 +146,17 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
 
         @Override
         public @Nullable RuntimeException checkPosition() {
-            Invalid objection = route.objectionTo(madeIn, () -> furthestGiven);
-            return objection == null ? null : new InvalidRequestException(objection);
+            Invalid objection = route.pin.objectionToCalls();
+            if (objection != null) return new InvalidRequestException(objection);
+            // From the first page on, the client has seen its positions itself.
+            if (head != null) return null;
+            try {
+                rest = GivenPositions.in(route.pin.lineage(), given);
+                consistency = Route.notGoingBack(GivenPositions.in(route.pin.lineage(), wanted), seenBefore);
+                return null;
+            } catch (InvalidRequestException lost) {
+                return lost;
+            }
         }
 
         @Override

@@ -22,6 +22,7 @@ final class SingleRoute extends Route {
 
     @Override
     void dispatch(Call<?> call) {
+        call.convertPositions();
         node.exchange().send(call);
     }
 

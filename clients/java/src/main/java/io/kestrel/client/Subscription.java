@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.client.transport.Stream;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
@@ -47,11 +48,11 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
-        this(route, query, after, route.pin.historyOf(after), 0, null);
+        this(route, query, after, null, 0, null);
     }
 
     /**
-     * @param history the one that {@code after} belongs to; null for the first that the client pins
+     * @param history the one that {@code after} belongs to; null if that is a cursor, or keeps its own
      * @param term of an entry that was committed at or after {@code after}, or 0
      * @param visitor is shown the events as they arrive, in place of any delivery
      */
@@ -139,7 +140,11 @@ public final class Subscription implements AutoCloseable {
         private final Route route;
         private final Query query;
         private final @Nullable EventVisitor visitor;
-        private final LastMatch lastMatch;
+        private LastMatch lastMatch;
+
+        /** A cursor, or a position that keeps its history. Until the subscription has advanced, it is converted anew. */
+        private @Nullable Position given;
+
         private Position through;
         private @Nullable UUID history;
         private long term;
@@ -159,6 +164,8 @@ public final class Subscription implements AutoCloseable {
             this.route = route;
             this.query = query;
             this.through = after;
+            boolean isNamed = history != null && after.origin() == null && !Cursors.isBeyondPositions(after.value());
+            this.given = isNamed ? null : after;
             this.lastMatch = new LastMatch(route, query, after);
         }
 
@@ -176,16 +183,21 @@ public final class Subscription implements AutoCloseable {
 
         @Override
         public @Nullable Delivery decode(EventPage message, byte[] bytes, int length) throws IOException {
-            Delivery delivery = new Delivery(message.matches().events(), message.reach());
+            Lineage lineage = route.pin.lineage();
+            Delivery delivery = new Delivery(
+                    Handouts.events(lineage, message.matches().events()), lineage.handOut(message.reach()));
             advanced = delivery.through().isAfter(through);
             if (advanced) through = delivery.through();
             else route.headSearch.begin();
             route.see(delivery.through().value(), AppliedTerm.in(bytes, length));
-            if (advanced) term = history == null ? 0 : route.pin.termIn(history);
+            if (advanced) {
+                term = history == null ? 0 : route.pin.termIn(history);
+                given = null;
+            }
             lastMatch.note(delivery.events());
             if (visitor == null) return delivery;
             EventReader.visit(bytes, length, visitor);
-            visitor.through(through);
+            visitor.through(lineage.handOut(through));
             return null;
         }
 
@@ -208,20 +220,21 @@ public final class Subscription implements AutoCloseable {
             // Nor can a read replica tell a quiet log from a cluster that has been restored out of its reach.
             RuntimeException restored = route.headSearch.otherHistoryFoundSince(beganAtTick);
             if (restored != null && !advanced) return restored;
-            if (!route.pin.canJudge(history)) {
-                route.headSearch.begin();
-                return null;
+            try {
+                if (given != null) beginAt(Position.of(route.pin.lineage().valueOf("after", given, term)));
+            } catch (InvalidRequestException lost) {
+                return lost;
             }
             if (mustCompare()) {
                 RuntimeException refusal = lastMatch.refusal();
                 if (refusal != null) return refusal;
                 LastMatch.Comparison found = lastMatch.compare(through);
                 if (found == LastMatch.Comparison.PENDING) return null;
-                if (found == LastMatch.Comparison.SAME) history = route.history();
+                if (found == LastMatch.Comparison.SAME) history = route.pin.lineage().history;
             }
-            Invalid objection = route.pin.objectionToReader(history, through, term);
+            Invalid objection = history == null ? null : route.pin.lineage().objectionToReader(history, through, term);
             if (objection != null) return new InvalidRequestException(objection);
-            history = route.history();
+            history = route.pin.lineage().history;
             if (through.value() <= route.lastSeen()) return null;
             route.headSearch.begin();
             Position head = route.headSearch.headFoundSince(beganAtTick);
@@ -232,14 +245,20 @@ public final class Subscription implements AutoCloseable {
                     "is " + through + ", but the log ends at " + head + ", so the events between would be skipped"));
         }
 
+        private void beginAt(Position position) {
+            if (!position.equals(through)) lastMatch = new LastMatch(route, query, position);
+            through = position;
+            history = route.pin.lineage().history;
+        }
+
         @Override
         public boolean mayOpen() {
-            return route.pin.canJudge(history) && !mustCompare();
+            return !mustCompare();
         }
 
         /** A visitor's events are never built, so none is kept. */
         private boolean mustCompare() {
-            return visitor == null && lastMatch.decides(history, through);
+            return visitor == null && given == null && lastMatch.decides(history, through);
         }
 
         @Override

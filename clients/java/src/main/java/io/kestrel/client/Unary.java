@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Calls that send one message and get one. */
@@ -38,6 +39,31 @@ final class Unary {
         return call(route, node, method, request, timeout, true);
     }
 
+    /** An answer, and the history that its positions are of. */
+    record Answered<A>(A answer, Lineage lineage) {}
+
+    /**
+     * As {@link #callUnlessSilent}, for a request or an answer with positions.
+     *
+     * @param request makes it for the history that it goes to
+     */
+    static <Q extends MessageLite, A> CompletableFuture<Answered<A>> callWithPositions(
+            Route route, Node node, MethodDescriptor<Q, A> method, Function<Lineage, Q> request, Duration timeout) {
+        if (route.hasLineage()) return answered(route, node, method, request, timeout, true);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Duration forStatus = route.nodes().size() > 1 ? timeout.dividedBy(3) : timeout;
+        return (route.discovery() == null ? status(route, node, forStatus) : ownStatus(route, node, forStatus))
+                .thenCompose(status -> {
+                    route.learn(status);
+                    if (!route.hasLineage())
+                        throw Objects.requireNonNullElseGet(
+                                route.obstacleToLineage(),
+                                () -> Failures.unavailable(status.node() + " is not ready: " + status.waitingFor()));
+                    Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+                    return answered(route, node, method, request, left, true);
+                });
+    }
+
     private static <Q extends MessageLite, A> CompletableFuture<A> call(
             Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout, boolean leavesSilence) {
         if (route.discovery() == null) return pinned(route, node, method, request, timeout, leavesSilence);
@@ -52,27 +78,46 @@ final class Unary {
         });
     }
 
-    /** A node that turns a call away for its history has not acted on it, so it is made again if the client has moved on. */
     private static <Q extends MessageLite, A> CompletableFuture<A> pinned(
             Route route, Node node, MethodDescriptor<Q, A> method, Q request, Duration timeout, boolean leavesSilence) {
+        return answered(route, node, method, any -> request, timeout, leavesSilence)
+                .thenApply(Answered::answer);
+    }
+
+    /** A node that turns a call away for its history has not acted on it, so it is made again if the client has moved on. */
+    private static <Q extends MessageLite, A> CompletableFuture<Answered<A>> answered(
+            Route route,
+            Node node,
+            MethodDescriptor<Q, A> method,
+            Function<Lineage, Q> request,
+            Duration timeout,
+            boolean leavesSilence) {
         Invalid objection = route.pin.objectionToCalls();
         if (objection != null) return CompletableFuture.failedFuture(new InvalidRequestException(objection));
         UUID history = route.history();
-        return call(route, node, history, method, request, timeout, leavesSilence)
+        Lineage lineage = route.pin.lineage();
+        Q made;
+        try {
+            made = request.apply(lineage);
+        } catch (InvalidRequestException lost) {
+            return CompletableFuture.failedFuture(lost);
+        }
+        return call(route, node, history, method, made, timeout, leavesSilence)
+                .thenApply(answer -> new Answered<>(answer, lineage))
                 .exceptionallyCompose(failure -> {
                     if (!Failures.isOtherHistory(failure)) return CompletableFuture.failedFuture(failure);
                     route.avoid(node);
                     return route.isStray(node)
                             .thenCompose(stray -> route.pin.isPinned(history)
                                     ? CompletableFuture.failedFuture(stray ? Failures.ofAStray(node) : failure)
-                                    : pinned(route, node, method, request, timeout, leavesSilence));
+                                    : answered(route, node, method, request, timeout, leavesSilence));
                 });
     }
 
     /** Of any node, whatever its history. */
     static CompletableFuture<NodeStatus> status(Route route, Node node, Duration timeout) {
         return call(route, node, null, AdminGrpc.getStatusMethod(), STATUS, timeout, false)
-                .thenApply(StatusWire::fromWire);
+                .thenApply(status -> Handouts.of(StatusWire.fromWire(status)));
     }
 
     /** Of a node of the client's history or, while no node is ready, of its cluster. */
@@ -80,7 +125,7 @@ final class Unary {
         Discovery discovery = route.discovery();
         if (discovery == null)
             return pinned(route, node, AdminGrpc.getStatusMethod(), STATUS, timeout, false)
-                    .thenApply(StatusWire::fromWire)
+                    .thenApply(status -> Handouts.of(StatusWire.fromWire(status)))
                     .thenApply(status -> {
                         // The client may have moved on meanwhile.
                         if (status.history() == null

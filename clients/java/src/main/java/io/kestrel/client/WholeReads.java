@@ -25,14 +25,14 @@ final class WholeReads implements Receiver<ReadResult> {
         this.call = call;
         this.result = result;
         this.index = index;
-        this.left = call.read.selections().get(index);
+        this.left = call.selections.get(index);
     }
 
     /** Answers the call's receiver once the selections from this one on are whole, as they nearly always are. */
     static void finish(ReadCall.OfEvents call, ReadResult result, int from) {
         List<Matches> matches = result.matches();
         for (int i = from; i < matches.size(); i++) {
-            if (!hasMore(call.read.selections().get(i), matches.get(i))) continue;
+            if (!hasMore(call.selections.get(i), matches.get(i))) continue;
             new WholeReads(call, result, i).add(matches.get(i));
             return;
         }

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Nodes that speak the real protocol over loopback from one shared {@link PlainLog}, and misbehave on request. */
@@ -106,17 +107,28 @@ final class FakeCluster implements AutoCloseable {
     }
 
     void fork(long keptThrough, long sharedThrough, Ancestor.Followers followers, List<Ancestor.TermEnd> terms) {
+        fork(keptThrough, sharedThrough, followers, terms, UUID.randomUUID());
+    }
+
+    /** @param next decides whether cursors jump */
+    void fork(
+            long keptThrough,
+            long sharedThrough,
+            Ancestor.Followers followers,
+            List<Ancestor.TermEnd> terms,
+            UUID next) {
         Position shared = Position.of(sharedThrough);
         Ancestor.Cause cause = followers == Ancestor.Followers.EVERYONE ? Ancestor.Cause.VOUCH : Ancestor.Cause.RESTORE;
-        ancestors = List.of(new Ancestor(
+        var parent = new Ancestor(
                 history,
                 cause,
                 new Ancestor.ForkPoint(0, Position.of(keptThrough), ""),
                 shared,
                 followers,
                 followers != Ancestor.Followers.NOBODY,
-                terms));
-        history = UUID.randomUUID();
+                terms);
+        ancestors = Stream.concat(Stream.of(parent), ancestors.stream()).toList();
+        history = next;
     }
 
     /** As a leader does, but it refuses at once what a leader would first hold back. */

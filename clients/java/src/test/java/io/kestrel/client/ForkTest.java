@@ -330,7 +330,7 @@ class ForkTest {
     }
 
     /** Returns how many events came. */
-    private static int takeThrough(Subscription subscription, long position) {
+    static int takeThrough(Subscription subscription, long position) {
         int events = 0;
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         while (System.nanoTime() - deadlineNanos < 0) {
@@ -341,12 +341,12 @@ class ForkTest {
         throw new AssertionError("position " + position + " never came");
     }
 
-    private static void isStopped(ThrowingCallable call) {
+    static void isStopped(ThrowingCallable call) {
         assertThatThrownBy(call)
                 .isInstanceOfSatisfying(InvalidRequestException.class, invalid -> isStopped(invalid.answer()));
     }
 
-    private static void isStopped(AppendResult answer) {
+    static void isStopped(AppendResult answer) {
         assertThat(answer)
                 .isInstanceOfSatisfying(
                         Invalid.class, invalid -> assertThat(invalid.kind()).isEqualTo(Invalid.Kind.OTHER_HISTORY));
