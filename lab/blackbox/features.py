@@ -138,7 +138,7 @@ async def E4(r):
 
 @schedule(replicas=1, flags=SMALL + COMPRESS, archive=True, prepare=on_the_earlier_release, load=[*CHECKOUT, "--buyers", "8", "--probe-gaps", "2"])
 async def E5(r):
-    """One rolling upgrade, in which the replica becomes small. The checkout begins the moment that the format moves."""
+    """One rolling upgrade, in which the replica becomes small. The checkout runs throughout."""
     needs_the_checkout(r)
     for node in r.replicas + r.rand.sample(r.voters, len(r.voters)):
         await move(r, node, r.kestrel, KEEP_LITTLE * node.replica)

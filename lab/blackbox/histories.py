@@ -71,13 +71,14 @@ async def grow(r):
         r.voters, spare.voters = spare.voters, None
         await r.healthy(calm=0.5)
     r.minority = (len(r.voters) - 1) // 2
-    for old, new in ((r.earlier, r.previous), (r.previous, r.kestrel)):
-        for node in [n for n in r.voters if n.kestrel == old]:
-            r.phase(f"{node} is upgraded")
-            await r.kill(node)
-            node.kestrel = new
-            r.start(node)
-            await r.healthy(r.voters, calm=0.5)
+    if old := [n for n in r.voters if n.kestrel == r.earlier]:
+        r.phase("all are stopped, adopted and upgraded")
+        await r.kill(*old)
+        for node in old:
+            node.kestrel = r.kestrel
+            await r.command("member", "adopt", node.data, or_else="P157 adopt failed")
+        r.start(*old)
+        await r.healthy(r.voters, calm=0.5)
 
 
 async def accept_loss(r, survivor, emptied):

@@ -4,7 +4,7 @@ from asyncio import sleep
 from histories import until
 from schedules import COMPRESS, SMALL, schedule, strike
 
-HELD = ["--max-entry-format", "4"]  # the newest format of d09e3105
+HELD = ["--max-entry-format", "5"]  # the newest format of e82adefd
 
 
 async def on_the_earlier_release(r):
@@ -31,7 +31,7 @@ async def move(r, node, kestrel, flags):
 async def anchored(r):
     async def all_are():
         details = [(await n.status()).get("details", {}) for n in r.voters]
-        return all(d.get("entryFormat") == 5 and d.get("healing", {}).get("anchored") for d in details)
+        return all(d.get("entryFormat") == 6 and d.get("healing", {}).get("anchored") for d in details)
     await until(r, "the format moves, and the earlier log is anchored", all_are, 90)
 
 
