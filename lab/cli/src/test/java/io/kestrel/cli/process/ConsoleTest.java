@@ -2,19 +2,23 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
 import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Member;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
 import io.kestrel.views.View;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -81,6 +85,34 @@ class ConsoleTest extends SecureProcessTest {
     }
 
     @Test
+    void aDeadReadReplicaKeepsItsRowWhoeverJoinsAndALiveOneWithoutAMajority() {
+        Browser browser = closedAfterwards(new Browser());
+        cluster = closedAfterwards(LocalCluster.prepare(options(3).replicas(2)));
+        LocalNode voter = cluster.node("n1");
+        cluster.voters().forEach(LocalNode::start);
+        cluster.found();
+        cluster.node("r4").start();
+        await("a voter that knows r4", () -> Files.exists(voter.dataDir().resolve("known-replicas")));
+        cluster.node("r4").kill();
+        cluster.node("r5").start();
+        voter.restart();
+        voter.awaitReady();
+
+        browser.open("http://" + voter.spec().http());
+        browser.awaitText("#members tr", "(?s)r5.*replica.*ready");
+        browser.awaitText("#health", "1 read replica gone");
+        browser.awaitText("#members tr", "(?s)r4.*does not answer");
+
+        Stream.of("n2", "n3").forEach(id -> cluster.node(id).kill());
+        voter.await("listing no replica", status -> status.members().stream().allMatch(Member::voter));
+        browser.open("about:blank");
+        browser.open("http://" + voter.spec().http());
+        browser.awaitText("#health", "no leader");
+        browser.awaitText("#members tr", "(?s)r5.*\\breplica\\b");
+        browser.awaitText("#members tr", "(?s)r4.*does not answer");
+    }
+
+    @Test
     void aViewShowsItsLagAndWhyItHasStopped() throws IOException {
         Browser browser = closedAfterwards(new Browser());
         start(3);
@@ -109,6 +141,16 @@ class ConsoleTest extends SecureProcessTest {
 
         browser.open("http://" + cluster.leader().spec().http());
         browser.awaitText("#consumers tr", "(?s)mail\\t1\\t2\\t.*\\t1\\s+1: <b>no address");
+        browser.awaitText("#health", "1 parked message");
+
+        Stream.of("A4", "A5").forEach(seat -> client().append(sale(seat, "ada")));
+        await("all to be parked", () -> {
+            List<Receipt> receipts = client().consumers().receive("mail", 9, Duration.ofMillis(200)).stream()
+                    .map(ConsumerMessage::receipt)
+                    .toList();
+            client().consumers().nack("mail", receipts, Nack.failed("no address", Duration.ZERO));
+            return browser.texts("#consumers tr").getFirst().contains("and 2 more");
+        });
         assertThat(browser.errors()).isEmpty();
     }
 
@@ -204,6 +246,10 @@ class ConsoleTest extends SecureProcessTest {
 
         assertThat(browser.texts("#events summary")).containsExactly(markup);
         assertThat(browser.texts("main img, main script")).isEmpty();
+
+        committed(client.append(Append.of(Event.of("VenueOpened", "venue:Paris, Texas"))));
+        browser.enter("#query", "venue:Paris, Texas");
+        awaitPositions(browser, 33);
         assertThat(browser.errors()).isEmpty();
     }
 
