@@ -3,8 +3,6 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.consensus.wire.Encoder;
-import io.kestrel.log.io.CheckedFile;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -194,13 +192,7 @@ class ClockStepDuringRebootTest {
     }
 
     private static void startAfterAReboot(WholeNodes nodes, String id) {
-        new CheckedFile(nodes.disk(id).resolve("clock"), 1)
-                .write(new Encoder()
-                        .text("an earlier boot")
-                        .number(0)
-                        .number(System.currentTimeMillis())
-                        .number(0)
-                        .toBytes());
+        ClockNote.ofAnEarlierBoot(nodes.disk(id), System.currentTimeMillis());
         nodes.start(id);
     }
 

@@ -50,7 +50,7 @@ public final class Checker {
                     declines.judge(request);
                 }
                 case Fact.Abandon abandon -> declines.judge(abandon);
-                case Fact.Scheduled followUp -> new FollowUpCheck(log, verdict).judge(followUp);
+                case Fact.Scheduled followUp -> new FollowUpCheck(log, survey, verdict).judge(followUp);
                 case Fact.RuleList list -> rules.judge(list, verdict);
                 case Fact.Reading reading -> reads.judge(reading);
                 case Fact.LookUp lookUp -> reads.judge(lookUp);

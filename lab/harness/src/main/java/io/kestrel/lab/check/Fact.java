@@ -251,6 +251,9 @@ public sealed interface Fact {
     record Injected(String kind, String detail, long from, long until, boolean hit) implements Fact {
         /** The one kind after which the history's id may change. */
         public static final String VOUCHED_RESTART = "vouched restart";
+
+        /** From the first of these on, timestamps may be wrong. */
+        public static final String CLOCK_JUMP = "clock jump";
     }
 
     /** Something only the harness can see, such as a process that exited or a repaired file. */

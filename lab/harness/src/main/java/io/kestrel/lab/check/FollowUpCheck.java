@@ -1,10 +1,11 @@
 package io.kestrel.lab.check;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Judges what became of each follow-up. No rule covers their events, so none may be declined. */
-record FollowUpCheck(FinalLog log, Verdict verdict) {
+record FollowUpCheck(FinalLog log, Survey survey, Verdict verdict) {
     void judge(Fact.Scheduled followUp) {
         long carrier = log.positionOf(followUp.lastEventOfAppend());
         long first = log.positionOf(followUp.events()[0]);
@@ -19,7 +20,10 @@ record FollowUpCheck(FinalLog log, Verdict verdict) {
         long dueMillis = log.timestampAt(carrier) + followUp.afterMillis();
         if (first != 0) {
             verdict.tally("follow-ups: committed", 1);
-            verdict.require(Promise.FOLLOW_UP_IS_NEVER_EARLY, log.timestampAt(first) >= dueMillis, which);
+            long earliest = followUp.sentAt() + TimeUnit.MILLISECONDS.toMicros(followUp.afterMillis());
+            verdict.require(Promise.FOLLOW_UP_IS_NEVER_EARLY, survey.knownBefore(earliest) < first, which);
+            if (survey.isStampedRightly(first))
+                verdict.require(Promise.FOLLOW_UP_IS_NEVER_EARLY, log.timestampAt(first) >= dueMillis, which);
             verdict.require(Promise.FOLLOW_UP_IS_CONDITIONAL, !isCalledOff(followUp, carrier, first - 1), which);
         } else if (isCalledOff(followUp, carrier, log.end())) {
             verdict.tally("follow-ups: dropped", 1);

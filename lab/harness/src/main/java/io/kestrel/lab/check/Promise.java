@@ -12,7 +12,8 @@ public enum Promise {
     CONSUMERS_KEEP_ORDER(0, "a message goes out only once the earlier ones on its order keys are acknowledged"),
     STALE_RECEIPTS_ARE_DECLINED(0, "only a message's last delivery can acknowledge it"),
     ACKNOWLEDGED_ONCE(0, "a message is acknowledged at most once, so an append with its receipt is applied once"),
-    FOLLOW_UP_IS_NEVER_EARLY(0, "a follow-up's events are stamped no earlier than its delay after its append"),
+    FOLLOW_UP_IS_NEVER_EARLY(
+            0, "a follow-up commits no sooner than its delay after its append, and right clocks stamp it so"),
     FOLLOW_UP_IS_CONDITIONAL(0, "a follow-up commits only if nothing after its append matches its `unless`"),
     FOLLOW_UPS_END(0, "every follow-up that falls due commits, unless an event calls it off"),
     DURABLE(1, "a Committed append keeps its positions"),

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /** The first pass over a history: what the log's events belong to, who knew what when, and when the faults were. */
@@ -34,6 +35,7 @@ final class Survey {
     private final Queue<Fact.Whole> wholeSpans = new ConcurrentLinkedQueue<>();
     private final Set<String> histories = ConcurrentHashMap.newKeySet();
     private final AtomicInteger vouches = new AtomicInteger();
+    private final AtomicLong firstClockJump = new AtomicLong(Long.MAX_VALUE);
 
     Survey(History history, FinalLog log, Fact.Began began, Verdict verdict) throws IOException {
         this.log = log;
@@ -68,6 +70,11 @@ final class Survey {
     /** The highest position that any answer had shown to be committed before {@code time}. */
     long knownBefore(long time) {
         return known.before(time);
+    }
+
+    /** Whether this position committed before any clock was set wrong. */
+    boolean isStampedRightly(long position) {
+        return firstClockJump.get() == Long.MAX_VALUE || position <= knownBefore(firstClockJump.get());
     }
 
     /** The furthest that the log can have reached at {@code time}, since the next append had not been sent yet. */
@@ -167,6 +174,9 @@ final class Survey {
             case Fact.Ready ready -> histories.add(ready.history());
             case Fact.Injected fault
             when fault.kind().equals(Fact.Injected.VOUCHED_RESTART) -> vouches.incrementAndGet();
+            case Fact.Injected fault
+            when fault.kind().equals(Fact.Injected.CLOCK_JUMP) ->
+                firstClockJump.accumulateAndGet(fault.from(), Math::min);
             case Fact.Started start -> starts.add(start);
             case Fact.Stopped stop -> stops.add(stop);
             case Fact.Starved starved -> starvations.add(starved);

@@ -42,6 +42,11 @@ final class CheckoutLies {
                         Promise.FOLLOW_UP_IS_NEVER_EARLY,
                         "a release a millisecond early",
                         s -> followUp(s, hold(s), 1, SEAT, true)),
+                new Lie(Promise.FOLLOW_UP_IS_NEVER_EARLY, "a release that is seen early while clocks are wrong", s -> {
+                    s.add(new Fact.Injected(Fact.Injected.CLOCK_JUMP, "", 0, 0, true));
+                    followUp(s, hold(s), 1, SEAT, true);
+                    hold(s);
+                }),
                 new Lie(Promise.FOLLOW_UP_IS_CONDITIONAL, "a release after the payment", s -> {
                     long held = hold(s);
                     hold(s);

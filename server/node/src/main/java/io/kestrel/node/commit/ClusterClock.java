@@ -112,6 +112,7 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Only for a voter. */
     public void start() {
+        outages.onStart();
         file.restore(applied.head().timestampMillis());
         if (own.setBackMillis() > 0 && file.hasAgreed())
             outages.recall(own.read().millis() + own.setBackMillis());

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
- * This node's clock, less any large step forward that nobody has confirmed. Such a step would make every follow-up due, and after
+ * This node's clock, less any large step forward that nobody has confirmed. Such a step would miss every deadline, and after
  * its correction the log's time would stand still. A step shows against the monotonic clock. Thread-safe.
  */
 final class SteadyClock {

@@ -19,6 +19,9 @@ final class DueFollowUp {
     /** Each may cost a read of the disk, which no time limit ends. */
     private static final int MOST_QUICK_NAMES = 256;
 
+    /** Two leaders' timestamps may differ by as much when nothing is wrong. */
+    private static final long LONGEST_WAIT_FOR_TIMESTAMP_MILLIS = 2000;
+
     /** Its identity: its append's timestamp plus its delay, and its position. */
     final FollowUpTurn turn;
 
@@ -68,7 +71,13 @@ final class DueFollowUp {
                 timestampMillis, allIn(range, batch, null).getLast().turn.dueMillis());
         if (dueMillis <= logMillis) return null;
         var later = new DueRange(dueMillis, range.first(), range.last(), range.count(), range.bytes());
-        return new FollowUpMove.Postpone(later, dueMillis - logMillis);
+        return new FollowUpMove.Postpone(later, 1);
+    }
+
+    /** How long until its events would be stamped a whole delay after its append. Zero or less if they are, or if the clocks are wrong. */
+    long waitForTimestamp(long nowMillis, long timestampMillis) {
+        long behindMillis = turn.dueMillis() - timestampMillis;
+        return nowMillis + behindMillis - firstDueMillis <= LONGEST_WAIT_FOR_TIMESTAMP_MILLIS ? behindMillis : 0;
     }
 
     boolean hasManyNames() {

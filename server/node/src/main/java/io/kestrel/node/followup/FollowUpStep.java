@@ -170,14 +170,14 @@ public final class FollowUpStep {
             check(range.turn().isAfter(sum.cursor()), "a follow-up would end out of turn");
 
             for (FollowUpMove move : moves) {
-                switch (asThingsStand(move, sequencer)) {
+                switch (asThingsStand(move, nowMillis, timestampMillis, sequencer)) {
                     case FollowUpMove.Judge(DueFollowUp followUp, Findings findings, Runnable onEnded) -> {
                         sum = sum.withEnded(end(followUp, findings, sequencer, draft));
                         onEnded.run();
                     }
                     // A batch of no events may get one millisecond more, and the new turn must lie beyond that.
                     case FollowUpMove.Postpone(DueRange later, long millis) ->
-                        draft.add(later.postponedTo(nowMillis + 1 + millis, format)
+                        draft.add(later.postponedTo(Math.max(later.dueMillis(), nowMillis + 1 + millis), format)
                                 .setting());
                 }
             }
@@ -197,10 +197,12 @@ public final class FollowUpStep {
     }
 
     /** Findings that a new rule has overtaken are made again at its next turn. */
-    private FollowUpMove asThingsStand(FollowUpMove move, Sequencer sequencer) {
+    private FollowUpMove asThingsStand(FollowUpMove move, long nowMillis, long timestampMillis, Sequencer sequencer) {
         if (!(move instanceof FollowUpMove.Judge judge)) return move;
         Findings findings = judge.findings();
         waitlist.remove(findings);
+        long waitMillis = judge.followUp().waitForTimestamp(nowMillis, timestampMillis);
+        if (waitMillis > 0) return judge.followUp().postponedBy(waitMillis);
         // Beyond the tip lies another leader's log, and then this epoch's batches will not commit.
         if (findings.asOf() <= sequencer.tip() && (findings.isDoomed() || sequencer.canAdmit(findings))) {
             waitlist.reservation.onJudged(findings.group());

@@ -18,9 +18,6 @@ record Holds(Calls calls, Vocabulary words, HistoryWriter history) {
     /** Short, so that a lull in the load is one in the log too. At this rate some are pending at every fault. */
     private static final int LONGEST_MILLIS = 500;
 
-    /** If most voters started on clocks this far ahead, the log's time stands still for the rest of the run. */
-    private static final long FROZEN_MILLIS = 600_000;
-
     void raceAnExpiry(Dice dice) {
         String seat = words.unique("held:");
         List<String> tags = List.of(seat, words.show(dice), words.fan(dice));
@@ -54,9 +51,7 @@ record Holds(Calls calls, Vocabulary words, HistoryWriter history) {
     static boolean areOver(NodeStatus status) {
         return status.ready()
                 && status.details().get("followUps") instanceof Map<?, ?> followUps
-                && (number(followUps.get("pending")) == 0
-                        || (number(followUps.get("overdueMs")) == 0
-                                && number(status.details().get("timestampAheadMs")) > FROZEN_MILLIS));
+                && number(followUps.get("pending")) == 0;
     }
 
     private static long number(@Nullable Object detail) {

@@ -22,10 +22,17 @@ public final class OutageWatch {
     /** The latest time up to which another voter's machine is known to have been up. */
     private long measuredElsewhereUntil;
 
+    /** The log's time when this process began. */
+    private long foundMillis;
+
     /** @param loggedMillis the log's newest timestamp */
     public OutageWatch(LongSupplier loggedMillis, LongSupplier votersMillis) {
         this.loggedMillis = loggedMillis;
         this.votersMillis = votersMillis;
+    }
+
+    public synchronized void onStart() {
+        foundMillis = loggedMillis.getAsLong();
     }
 
     /** Null until it is known whether this process began after one. */
@@ -65,7 +72,8 @@ public final class OutageWatch {
         if (knowsAll) return;
         long nowMillis = votersMillis.getAsLong();
         long until = Math.max(measuredHereUntil, measuredElsewhereUntil);
-        if (until != 0 && until < nowMillis - SHORTEST_OUTAGE_MILLIS) {
+        // If only the log says when the cluster last ran, it has been restored or imported, and no gap is too short.
+        if (until != 0 && until < nowMillis - (until == foundMillis ? 0 : SHORTEST_OUTAGE_MILLIS)) {
             LOG.info(
                     "No voter measured the last {} s, so they do not count towards delays.",
                     (nowMillis - until) / 1000);
