@@ -56,7 +56,7 @@ export interface Limit {
   sum?: boolean;
 }
 
-/** Events that the store appends by itself, once the log's time is `afterMillis` past the append that carries them. */
+/** Events that the store appends by itself, once `afterMillis` have passed since the append that carries them. */
 export interface FollowUp {
   afterMillis: number;
   events: NewEvent | readonly NewEvent[];

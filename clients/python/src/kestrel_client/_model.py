@@ -196,7 +196,7 @@ class Limit:
 
 @dataclass(frozen=True)
 class FollowUp:
-    """Events that the store appends by itself, once the log's time is `after` past the append that carries them.
+    """Events that the store appends by itself, once `after` has passed since the append that carries them.
 
     They are dropped if an event after that append matches `unless`.
     """

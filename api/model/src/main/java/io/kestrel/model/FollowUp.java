@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Events that the store appends by itself, once the log's time is {@code delay} past the timestamp of the append that carries them.
+ * Events that the store appends by itself, once {@code delay} has passed since the append that carries them.
  * Rules apply to them as to any others.
  *
  * @param delay rounded up to whole milliseconds

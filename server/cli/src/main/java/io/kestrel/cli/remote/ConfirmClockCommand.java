@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
         sortOptions = false,
         description = {
             "Accept a large step forward of the voters' clocks.",
-            "The log's time then takes the step, and every follow-up that it passes falls due. That cannot be undone, so check the clocks first."
+            "The log's time then takes the step, and every deadline that it passes is missed. That cannot be undone, so check the clocks first."
         },
         footer = """
 

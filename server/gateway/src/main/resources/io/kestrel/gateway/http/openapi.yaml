@@ -787,7 +787,7 @@ components:
         followUp: {$ref: "#/components/schemas/FollowUp"}
     FollowUp:
       description: >
-        Events that the store appends by itself, once the log's time is afterMillis past the append's timestamp. They
+        Events that the store appends by itself, once afterMillis have passed since the append. They
         are dropped if an event after the append matches unless. An absent unless matches nothing.
       type: object
       additionalProperties: false
