@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.remote.RecordFormat;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.model.Append;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
@@ -12,10 +14,13 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Query;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -97,8 +102,11 @@ class ExportedFollowUpsTest extends RealProcessTest {
 
     /** As d09e3105 printed it, but in a year that no clock puts into the future. */
     @Test
-    void anExportOfEntryFormat4ImportsWithItsRules() {
-        foundOn(List.of("--expect=4", "--keep-rules"), Path.of("src/test/resources/earlier-releases/d09e3105.jsonl"));
+    void anExportOfEntryFormat4ImportsWithItsRules() throws IOException {
+        String exported = Files.readString(Path.of("src/test/resources/earlier-releases/d09e3105.jsonl"));
+        foundOn(
+                List.of("--expect=4", "--keep-rules"),
+                Files.writeString(dir.resolve("export"), exported.replace("86400000", "2")));
 
         await("both ends", () -> kestrel("status").out().contains("0 pending, 1 committed, 0 dropped, 1 declined"));
         assertThat(logOfEveryNode()).hasSize(4);
@@ -106,6 +114,38 @@ class ExportedFollowUpsTest extends RealProcessTest {
                                 .withKey("order-1")))
                         .duplicate())
                 .isTrue();
+    }
+
+    /** The source's timestamps ran an hour ahead of measured time under the first hold, and years have passed since the second. */
+    @Test
+    void anImportCountsOnlyTheTimeThatItsSourceMeasured() throws IOException {
+        long untilMillis = Instant.parse("2024-05-17T10:30:00Z").toEpochMilli();
+        byte[] key = {'e', 0};
+        byte[] value = ByteBuffer.allocate(24)
+                .putLong(3_600_000)
+                .putLong(untilMillis)
+                .putLong(1)
+                .array();
+        Path source = Files.writeString(dir.resolve("source"), """
+                {"type":"Held","timestamp":"2024-05-17T09:30:00Z","key":"a","followUp":{"afterMillis":1800000,"events":[{"type":"Early"}]}}
+                {"row":"%s","value":"%s","format":6,"checksum":"%s"}
+                {"type":"Held","timestamp":"2024-05-17T10:30:00Z","key":"b","followUp":{"afterMillis":1800000,"events":[{"type":"Early"}]}}
+                {"type":"Held","timestamp":"2024-05-17T10:30:00Z","key":"c","followUp":{"afterMillis":1,"events":[{"type":"Released"}]}}
+                """.formatted(
+                        Base64.getEncoder().encodeToString(key),
+                        Base64.getEncoder().encodeToString(value),
+                        RecordFormat.checksumOf(new ControlRecord.RowSet(key, value))));
+
+        foundOn(List.of("--expect=3", "--no-rules"), source);
+        committed(client().append(hold("seat:A1", Duration.ofMillis(1))));
+
+        await(
+                "both short ones",
+                () -> logOfEveryNode().stream()
+                                .filter(stored -> stored.event().type().equals("Released"))
+                                .count()
+                        == 2);
+        assertThat(logOfEveryNode()).noneMatch(stored -> stored.event().type().equals("Early"));
     }
 
     @Test

@@ -112,8 +112,9 @@ public final class ClusterClock implements AutoCloseable {
 
     /** Only for a voter. */
     public void start() {
-        outages.onStart();
-        file.restore(applied.head().timestampMillis());
+        long storedMillis = applied.storedHead().timestampMillis();
+        outages.onStart(storedMillis);
+        file.restore(storedMillis);
         if (own.setBackMillis() > 0 && file.hasAgreed())
             outages.recall(own.read().millis() + own.setBackMillis());
         if (file.followsAStepBack()) outages.lookForALeap();

@@ -86,6 +86,11 @@ public final class AppliedLog {
         return head;
     }
 
+    /** The end of the log on this disk, which may be neither applied nor committed yet. */
+    public ChainHead storedHead() {
+        return log.head();
+    }
+
     /** The last position that is both applied and on this disk. */
     public long durableThrough() {
         return durableHead().position();

@@ -31,8 +31,8 @@ public final class OutageWatch {
         this.votersMillis = votersMillis;
     }
 
-    public synchronized void onStart() {
-        foundMillis = loggedMillis.getAsLong();
+    public synchronized void onStart(long storedMillis) {
+        foundMillis = storedMillis;
     }
 
     /** Null until it is known whether this process began after one. */
