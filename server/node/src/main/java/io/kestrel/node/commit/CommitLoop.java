@@ -266,7 +266,7 @@ final class CommitLoop implements AutoCloseable {
             epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, consensus.writableFormat(), draft);
         if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
         if (hasFollowUps || epoch.delays.wantsToLog())
-            epoch.delays.endRound(epoch.tip, draftMillis(epoch), epoch.followUps.mayHavePending(), draft::add);
+            epoch.delays.endRound(sequencer.tip(), draftMillis(epoch), epoch.followUps.mayHavePending(), draft::add);
     }
 
     private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {

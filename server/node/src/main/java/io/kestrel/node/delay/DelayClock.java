@@ -56,7 +56,13 @@ public final class DelayClock {
 
     private UnmeasuredTime inherited = UnmeasuredTime.NONE;
     private UnmeasuredTime forExports = UnmeasuredTime.NONE;
-    private boolean inheritsFollowUps;
+
+    /** How much of {@link #inherited} lies under pending follow-ups, and is not in {@link #forExports}. */
+    private long untoldMillis;
+
+    /** The last position at this epoch's last reading. */
+    private long readThrough;
+
     private long awaitedMillis;
 
     /** The reading of the batch that is being gathered. */
@@ -70,6 +76,7 @@ public final class DelayClock {
     public DelayClock(DelayHost host, ChainHead start) {
         this.host = host;
         this.start = start;
+        readThrough = start.position();
     }
 
     /** Must have returned true before any delay is begun or judged. Only the first such call reads the index. */
@@ -116,11 +123,11 @@ public final class DelayClock {
         if (outages == null) outages = host.outages().soFar().and(Outages.of(tip.timestampMillis(), nowMillis));
         if (tip.position() == 0) outages = Outages.NONE;
         for (Outages.Span span : outages.until(nowMillis).spans())
-            inherited = inherited.plus(span.toMillis() - span.fromMillis(), span.toMillis(), tip);
+            inherited = inherited.plus(span.toMillis() - span.fromMillis(), span.toMillis(), tip.position());
         anchor = host.watch().anchorAt(nowMillis);
         reachedAtTipMillis = tip.timestampMillis();
         unindexed.add(new Reached(tip, reachedAtTipMillis));
-        inheritsFollowUps = hasFollowUpsPending;
+        if (hasFollowUpsPending) untoldMillis = inherited.totalMillis() - forExports.totalMillis();
         wantsToLog |= hasFollowUpsPending;
     }
 
@@ -175,14 +182,15 @@ public final class DelayClock {
     }
 
     /** Asks for a batch, even of nothing else, if delays are pending and the log's last reading is too old. It is called often. */
-    public synchronized void logIfDue(boolean hasFollowUpsPending) {
+    public synchronized void logIfDue(ChainHead indexed, boolean hasFollowUpsPending) {
         if (anchor == null || logged == null) {
             wantsToLog |= hasFollowUpsPending && mayMeasure() && canJudge();
         } else if (logged.hasDelaysPending()) {
             long nowMillis = host.watch().millisAfter(anchor);
             long mostMillis = Math.clamp(host.watch().uptimeMillis() / 2, LEAST_UNLOGGED_MILLIS, MOST_UNLOGGED_MILLIS);
-            wantsToLog |= nowMillis - logged.millis() >= mostMillis
-                    || host.logMillis().getAsLong() - nowMillis - logged.leastLeadMillis() > TOLERATED_LEAD_MILLIS;
+            boolean hasEventsAhead = indexed.position() > readThrough
+                    && indexed.timestampMillis() - nowMillis - logged.leastLeadMillis() > TOLERATED_LEAD_MILLIS;
+            wantsToLog |= nowMillis - logged.millis() >= mostMillis || hasEventsAhead;
         }
     }
 
@@ -198,36 +206,35 @@ public final class DelayClock {
         return roundMillis;
     }
 
-    /** Adds the round's reading to its batch, which must be sealed with this timestamp. */
+    /** Adds the round's reading to its batch, which must end at this position and be sealed with this timestamp. */
     public synchronized void endRound(
-            ChainHead tip, long timestampMillis, boolean hasFollowUpsPending, Consumer<ControlRecord> draft) {
+            long position, long timestampMillis, boolean hasFollowUpsPending, Consumer<ControlRecord> draft) {
         wantsToLog = false;
         if (anchor == null) return;
         long millis = readForRound(timestampMillis);
         if (logged == null && !inherited.equals(UnmeasuredTime.NONE))
             draft.accept(inherited.setting(DelayRow.INHERITED));
-        long leastLeadMillis = tellExports(tip, timestampMillis, timestampMillis - millis, draft);
+        long leastLeadMillis = tellExports(position, timestampMillis, timestampMillis - millis, draft);
+        readThrough = position;
         if (hasFollowUpsPending) awaitedMillis = Math.max(awaitedMillis, millis);
         logged = new ElapsedTime(
                 logged == null ? 1 : logged.serial() + 1, millis, awaitedMillis, timestampMillis, leastLeadMillis);
         draft.accept(logged.setting());
     }
 
-    /** An import goes by timestamps, so it must learn where they ran ahead under a delay. Returns the lead to compare the next with. */
-    private long tellExports(ChainHead tip, long timestampMillis, long leadMillis, Consumer<ControlRecord> draft) {
+    /** An import goes by its events' timestamps, so it must learn where they ran ahead under a delay. Returns the least lead since. */
+    private long tellExports(long position, long timestampMillis, long leadMillis, Consumer<ControlRecord> draft) {
+        boolean wasIdle = logged != null && !logged.hasDelaysPending();
+        long leastMillis = logged == null ? leadMillis - untoldMillis : logged.leastLeadMillis();
+        if (wasIdle || leadMillis < leastMillis) leastMillis = leadMillis;
+        if (position == readThrough) return leastMillis;
+
+        boolean hasRunAhead = leadMillis - leastMillis > TOLERATED_LEAD_MILLIS;
         UnmeasuredTime before = forExports;
-        long leastLeadMillis = leadMillis;
-        if (logged == null) {
-            if (inheritsFollowUps) forExports = inherited;
-        } else if (!logged.hasDelaysPending()) {
-            forExports = UnmeasuredTime.NONE;
-        } else if (leadMillis - logged.leastLeadMillis() > TOLERATED_LEAD_MILLIS) {
-            forExports = forExports.plus(leadMillis - logged.leastLeadMillis(), timestampMillis, tip);
-        } else {
-            leastLeadMillis = Math.min(leadMillis, logged.leastLeadMillis());
-        }
+        if (wasIdle) forExports = UnmeasuredTime.NONE;
+        else if (hasRunAhead) forExports = forExports.plus(leadMillis - leastMillis, timestampMillis, position);
         if (!forExports.equals(before)) draft.accept(forExports.setting(DelayRow.FOR_EXPORTS));
-        return leastLeadMillis;
+        return hasRunAhead ? leadMillis : leastMillis;
     }
 
     /** For the commit loop, before the batch is proposed. */

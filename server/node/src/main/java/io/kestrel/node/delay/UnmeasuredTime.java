@@ -1,7 +1,6 @@
 package io.kestrel.node.delay;
 
 import io.kestrel.index.api.IndexView;
-import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * before entry format 6, and those of an import.
  *
  * @param untilMillis the timestamp at which the last of it ended
- * @param position the last before then
+ * @param position no delay that began after this one is concerned
  */
 record UnmeasuredTime(long totalMillis, long untilMillis, long position) {
     static final UnmeasuredTime NONE = new UnmeasuredTime(0, 0, 0);
@@ -33,8 +32,8 @@ record UnmeasuredTime(long totalMillis, long untilMillis, long position) {
         return row.setting(totalMillis, untilMillis, position);
     }
 
-    UnmeasuredTime plus(long millis, long endedMillis, ChainHead tip) {
-        return new UnmeasuredTime(totalMillis + millis, Math.max(untilMillis, endedMillis), tip.position());
+    UnmeasuredTime plus(long millis, long endedMillis, long lastPosition) {
+        return new UnmeasuredTime(totalMillis + millis, Math.max(untilMillis, endedMillis), lastPosition);
     }
 
     /** Never too early. Some of the total may be older than the delay, which then at worst begins again where that ended. */

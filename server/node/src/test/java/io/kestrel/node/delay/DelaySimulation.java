@@ -61,7 +61,7 @@ final class DelaySimulation {
         }
 
         void round(long newDelayMillis) {
-            clock.logIfDue(!pending.isEmpty());
+            clock.logIfDue(head(), !pending.isEmpty());
             boolean isAnyDue = pending.stream().anyMatch(delay -> delay.stored.dueMillis() <= clock.reachedByNow());
             if (newDelayMillis == 0 && !isAnyDue && !clock.wantsToLog()) return;
 
@@ -75,13 +75,14 @@ final class DelaySimulation {
                     .filter(delay -> delay.stored.dueMillis() <= clock.reachedAt(tip))
                     .toList();
             List<long[]> readings = new ArrayList<>();
-            clock.endRound(tip, timestampMillis, pending.size() + begun.size() > ended.size(), record -> {
+            long position = tip.position() + begun.size() + ended.size();
+            clock.endRound(position, timestampMillis, pending.size() + begun.size() > ended.size(), record -> {
                 if (DelayRow.ELAPSED.in(record) instanceof long[] row) readings.add(row);
                 if (DelayRow.FOR_EXPORTS.in(record) instanceof long[] row)
                     forExports = new UnmeasuredTime(row[0], row[1], row[2]);
             });
             long[] row = readings.getFirst();
-            tip = new ChainHead(0, ChainHash.ZERO, timestampMillis);
+            tip = new ChainHead(position, ChainHash.ZERO, timestampMillis);
             clock.onSealed(tip);
             inFlight =
                     new Entry(tip, new ElapsedTime(row[0], row[1], row[2], row[3], row[4]), forExports, begun, ended);
@@ -164,7 +165,7 @@ final class DelaySimulation {
             assertThat(nowMillis()).as("the end of %s", delay).isGreaterThanOrEqualTo(delay.sentMillis + delay.millis);
         for (Delay delay : pending) {
             assertThat(nowMillis()).as("%s is still pending", delay).isLessThanOrEqualTo(latestEndOf(delay));
-            judgeAsImported(delay, entry);
+            if (!entry.begun.isEmpty() || !entry.ended.isEmpty()) judgeAsImported(delay, entry);
         }
         endedDelays += entry.ended.size();
     }
@@ -176,7 +177,7 @@ final class DelaySimulation {
                 .isBetween(delay.sentMillis + delay.millis, latestEndOf(delay));
     }
 
-    /** An import has only the timestamps, and one row. It may be a second short. */
+    /** An import has only its events' timestamps, and one row. It may be a second short. */
     private void judgeAsImported(Delay delay, Entry end) {
         long dueMillis = end.forExports.measuredDue(delay.timestampMillis, delay.timestampMillis + delay.millis);
         assertThat(dueMillis - end.head.timestampMillis())
