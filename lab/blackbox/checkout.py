@@ -17,7 +17,7 @@ CONSUMERS = {"tickets": {**ORDERS, "maxAttempts": 1000},  # its workers acknowle
              "strict": {**ORDERS, "maxAttempts": 3, "strict": True}}
 LARGEST_AMOUNT = 2 ** 53 - 1
 POISON = "k.poison"
-TILL = ["--append-types", "Till*", "--read-types", "Till*,Sold"]
+TILL = ["--append-types", "Till*", "--read-types", "Till*,Sold", "--own-keys", "till-*"]
 DRAIN_WITHIN = 120  # seconds
 
 
@@ -174,7 +174,8 @@ class Checkout:
         return status, answer, {"n": node, "via": "grpc" if streamed else "http", "t0": t0, "t1": now(), "st": status}
 
     def till_member(self):
-        member = self.load.member([("TillOpened", [tag := self.recent("till", 1, 3)])], [{"query": q(tag, "TillClosed"), "tolerate": 3}])
+        member = self.load.member([("TillOpened", [tag := self.recent("till", 1, 3)])], [{"query": q(tag, "TillClosed"), "tolerate": 3}],
+                                  key=f"till-{self.load.args.seed}-{next(self.load.ids)}")
         return {**member, "followUp": follow_up(member["key"], 200, [("TillClosed", [tag])], q(tag, "TillOpened"))}
 
     async def within_scope(self):

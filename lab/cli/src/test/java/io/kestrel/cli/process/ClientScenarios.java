@@ -591,7 +591,7 @@ abstract class ClientScenarios extends HistoryScenarios {
             Secrets secrets = secure.secrets().orElseThrow();
             TypeSet seats = TypeSet.of(List.of("Seat*"));
             String token = secrets.tokens()
-                    .add("box-office", Grant.APPEND, new Scope(seats, seats, 2))
+                    .add("box-office", Grant.APPEND, new Scope(seats, seats, 2, TypeSet.of(List.of("again", "order"))))
                     .orElseThrow();
             secure.startAll();
             secure.found();

@@ -50,26 +50,26 @@ class ModellingGuideTest extends RealProcessTest {
 
     record Hold(String id, List<String> seats, List<String> otherTags) {
         Append take(Duration time) {
-            return Append.of(events("SeatHeld")).followedBy(expiry(time)).withKey(id);
+            return Append.of(events("SeatHeld")).followedBy(expiry(time)).withKey("hold/" + id);
         }
 
         Append pay() {
-            return end(events("SeatPaid")).withKey(id + "/pay");
+            return end(events("SeatPaid")).withKey("hold/" + id + "/pay");
         }
 
         Append release() {
-            return end(events("SeatReleased")).withKey(id + "/release");
+            return end(events("SeatReleased")).withKey("hold/" + id + "/release");
         }
 
         Append replaceWith(Hold next, Duration time) {
             List<Event> both = new ArrayList<>(events("SeatReleased"));
             both.addAll(next.events("SeatHeld"));
-            return end(both).followedBy(next.expiry(time)).withKey(next.id());
+            return end(both).followedBy(next.expiry(time)).withKey("hold/" + next.id());
         }
 
         Append refund() {
             return once(events("SeatRefunded"), own("SeatPaid"), own("SeatRefunded"))
-                    .withKey(id + "/refund");
+                    .withKey("hold/" + id + "/refund");
         }
 
         private FollowUp expiry(Duration time) {

@@ -1,22 +1,28 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Fact;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
+import io.kestrel.gateway.umadb.DCBGrpc;
+import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
+import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import java.net.http.HttpResponse;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +65,8 @@ class ScopeLeaksTest extends SecureProcessTest {
     @Test
     void aDecisionCanBeRepeatedByAnotherTokenThatOnlyAppendsItsEvents() {
         String first = startWithAMailer();
-        String successor = addToken("successor", "append", "--append-types", "Mail*", "--read-types", "MailSent");
+        String successor = addToken(
+                "successor", "append", "--append-types", "Mail*", "--read-types", "MailSent", "--own-keys", "mail*");
         Fact<Long> sent = Fact.count(Query.ofTypes("MailSent"));
         Decision<String> next = Decision.given(sent)
                 .<String>then(
@@ -143,31 +150,64 @@ class ScopeLeaksTest extends SecureProcessTest {
     @Test
     void aKeyThatNobodyHasReservedIsSafeFromAnotherService() {
         String ofTheMailer = startWithAMailer();
-        clientWith(() -> ofTheMailer).abandon("order-17");
+        KestrelClient mailer = clientWith(() -> ofTheMailer);
+        Append mail = Append.of(Event.of("MailSent"));
 
-        assumeTrue(
-                client().append(sale("A1", "ada").withKey("order-17")) instanceof AppendResult.Committed,
-                "expected failure: a scoped writer can close an unused key that no token has reserved");
+        for (String key : List.of("order-17", Keys.next() + "/pay", "dcb:order-17", "\n" + Keys.next())) {
+            List<AppendResult> answers = new ArrayList<>(List.of(
+                    mailer.abandon(key),
+                    mailer.append(mail.withKey(key)),
+                    mailer.append(mail.withKey(key).notAfter(Instant.EPOCH))));
+            answers.addAll(mailer.append(new Group(Condition.NONE, List.of(mail, mail.withKey(key)))));
+            assertThat(answers)
+                    .as(key)
+                    .allMatch(answer -> answer instanceof AppendResult.Invalid invalid
+                            && invalid.kind() == AppendResult.Invalid.Kind.FORBIDDEN
+                            && invalid.message().contains("--own-keys"));
+        }
+        for (String route : List.of("POST /v1/append", "POST /v1/explain"))
+            assertThat(post(route, ofTheMailer, "{'events':[{'type':'MailSent'}],'key':'order-17'}"))
+                    .contains("--own-keys");
+        assertThat(post("POST /v1/abandon", ofTheMailer, "{'key':'order-17'}")).contains("--own-keys");
+
+        Append order = sale("A1", "ada").withKey("order-17");
+        assertThat(committed(client().append(order)).first().value()).isEqualTo(1);
     }
 
-    /** Why no default can keep a key for a service that has not reserved it: the first two calls are those of a sound mailer. */
     @Test
-    void aScopedWriterChoosesItsKeysAndEachIsThenUsedUpForEveryone() {
+    void aScopedWriterIsFirstWithUuidsDerivedKeysAndItsOwnAndResendsAnyUsedKey() {
         String ofTheMailer = startWithAMailer();
         KestrelClient mailer = clientWith(() -> ofTheMailer);
-        committed(mailer.append(Append.of(Event.of("MailSent")).withKey("order-17")));
-        assertThat(mailer.abandon("order-18")).isInstanceOf(AppendResult.Declined.class);
+        Append mail = Append.of(Event.of("MailSent"));
+        committed(client().append(mail.withKey("chosen-before-the-scope")));
 
-        assertThat(client().append(sale("A1", "ada").withKey("order-17")))
-                .isInstanceOfSatisfying(
-                        AppendResult.Invalid.class,
-                        invalid -> assertThat(invalid.kind()).isEqualTo(AppendResult.Invalid.Kind.KEY_REUSED));
-        assertThat(client().append(Append.of(Event.of("MailSent")).withKey("order-18")))
-                .isInstanceOf(AppendResult.Declined.class);
+        for (String key : List.of(Keys.next(), Keys.next().toUpperCase(Locale.ROOT), "mail-17"))
+            committed(mailer.append(mail.withKey(key)));
+        assertThat(mailer.abandon(Keys.next())).isInstanceOf(AppendResult.Declined.class);
+        assertThat(committed(mailer.append(mail.withKey("chosen-before-the-scope")))
+                        .duplicate())
+                .isTrue();
+
+        String identified = "{'events':[{'type':'MailSent','id':'" + Keys.next() + "'}]}";
+        for (String body : List.of(identified, identified, "{'events':[{'type':'MailSent'}]}"))
+            assertThat(post("POST /dcb/append", ofTheMailer, body)).contains("\"appendConditionFailed\":false");
+        var overUmaDb = Uma.AppendRequest.newBuilder()
+                .addEvents(Uma.Event.newBuilder().setEventType("MailSent").setUuid(Keys.next()))
+                .build();
+        var umaDb = DCBGrpc.newBlockingStub(channel(ofTheMailer));
+        assertThat(umaDb.append(overUmaDb)).isEqualTo(umaDb.append(overUmaDb));
+
+        assertThat(client().count(Query.ALL)).isEqualTo(7);
+    }
+
+    private String post(String route, String token, String json) {
+        return https(route, token, json.replace('\'', '"'), HttpResponse.BodyHandlers.ofString())
+                .body();
     }
 
     private String startWithAMailer() {
         startSecure(1);
-        return addToken("mailer", "rules", "--append-types", "Mail*", "--read-types", "MailSent");
+        return addToken(
+                "mailer", "rules", "--append-types", "Mail*", "--read-types", "MailSent", "--own-keys", "mail*");
     }
 }

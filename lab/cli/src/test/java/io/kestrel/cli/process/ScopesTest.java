@@ -164,8 +164,17 @@ class ScopesTest extends SecureProcessTest {
         admin.admin().setRule(Rule.onPrefix("one-mail", "fan:", 1, "MailSent"));
         committed(admin.append(Append.of(Event.of("SeatPaid", "fan:ada"), Event.of("CardCharged"))
                 .withKey("order")));
-        String secret =
-                addToken("mailer", "append", "--append-types", "Mail*", "--read-types", "SeatPaid", "--rate", "500");
+        String secret = addToken(
+                "mailer",
+                "append",
+                "--append-types",
+                "Mail*",
+                "--read-types",
+                "SeatPaid",
+                "--own-keys",
+                "second",
+                "--rate",
+                "500");
         KestrelClient mailer = clientWith(() -> secret);
         Event mail = Event.of("MailSent", "fan:ada");
 

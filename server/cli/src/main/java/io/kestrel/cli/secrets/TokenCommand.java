@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 
         Examples:
           kestrel token add box-office append > box-office.token
-          kestrel token add mailer append --append-types 'Mail*' --read-types SeatPaid --rate 500
+          kestrel token add mailer append --append-types 'Mail*' --read-types SeatPaid --own-keys 'mail-*' --rate 500
           kestrel token revoke box-office --tokens /etc/kestrel/tokens""")
 public final class TokenCommand {
     static final class Place {
@@ -67,7 +67,8 @@ public final class TokenCommand {
         @Option(
                 names = "--own-keys",
                 paramLabel = "KEYS",
-                description = "Keys, such as 'order-*', that only the tokens which list them may use up or close.")
+                description =
+                        "Keys, such as 'order-*', that only the tokens which list them may use up or close. With --append-types, its other keys must be UUIDs.")
         List<String> ownKeys = new ArrayList<>();
 
         Scope toScope() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * How much of its {@link Grant} a token may use.
  *
  * @param rate requests a second on each node, or {@link #ANY_RATE}
- * @param ownKeys the idempotency keys that only the tokens which list them, and admins, may be the first to use
+ * @param ownKeys the idempotency keys that only the tokens which list them, and admins, may be the first to use. With limited
+ *     {@code appends} a token may be the first with no others but {@link UnguessableKeys}.
  */
 public record Scope(TypeSet appends, TypeSet reads, int rate, TypeSet ownKeys) {
     public static final int ANY_RATE = Integer.MAX_VALUE;

@@ -71,13 +71,14 @@ public final class TokenState {
     }
 
     public boolean mayMeetOthersKeys() {
-        return !reservedKeys.patterns().isEmpty() && !grants(Grant.ADMIN);
+        return !scope.appends().isAll() || (!reservedKeys.patterns().isEmpty() && !grants(Grant.ADMIN));
     }
 
+    /** Whether the key may be another service's, so that this token must not be the first to use or close it. */
     public boolean isAnothersKey(String key) {
-        return mayMeetOthersKeys()
-                && reservedKeys.contains(key)
-                && !scope.ownKeys().contains(key);
+        if (!mayMeetOthersKeys() || scope.ownKeys().contains(key)) return false;
+        // A token that may append anything is trusted with whatever nobody has reserved.
+        return reservedKeys.contains(key) || !(scope.appends().isAll() || UnguessableKeys.include(key));
     }
 
     public boolean trySpendRequest() {

@@ -123,7 +123,8 @@ record ScopedStore(AdmissionControl admission, Permit permit, Caller caller) {
     private void requireUsed(KeyLookup anothersKey) {
         if (anothersKey.committed() == null && anothersKey.declined() == null)
             throw permit.forbid(
-                    "key", "is reserved for other tokens; use another, or give this token the same --own-keys");
+                    "key",
+                    "is reserved for other tokens; use a UUID, or give this token --own-keys that include it, as in 'mail-*'");
     }
 
     private CompletableFuture<Void> requireConsumersOf(FlatGroup group) {
