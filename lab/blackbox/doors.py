@@ -87,7 +87,8 @@ async def H2(r):
 
 async def secured(r):
     secrets = f"{r.dir}/secrets"
-    await r.command("certs", "--cluster", "faults", "--out", secrets, *(f"{n.id}=127.0.0.1" for n in r.all), or_else="harness")
+    await r.command("certs", "--cluster", "faults", "--out", secrets,
+                    *(word for n in r.all for word in ("--replica" if n.replica else "--voter", f"{n.id}=127.0.0.1")), or_else="harness")
     for node in r.all:
         node.flags = ["--tls", f"{secrets}/{node.id}", "--tokens", f"{secrets}/tokens"]
     os.environ.update(KESTREL_CA=f"{secrets}/ca.pem", KESTREL_TOKEN_FILE=f"{secrets}/admin.token")

@@ -41,7 +41,8 @@ replicas:
   tolerations: []
 
 tls:
-  # Required. A Secret with tls.crt, tls.key and ca.crt, as cert-manager writes it. All voters share it.
+  # Required. A Secret with tls.crt, tls.key and ca.crt, as cert-manager writes it. All voters share it, so its
+  # certificate must name urn:kestrel:role:voter, as one from `kestrel certs --voter` does.
   secretName: ""
   # The same for the read replicas, from `kestrel certs --replica`. Required if there are any.
   replicasSecretName: ""

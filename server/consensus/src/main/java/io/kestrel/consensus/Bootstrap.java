@@ -11,6 +11,7 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.OpeningRules;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.history.Descent;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.CommitListener;
@@ -488,6 +489,9 @@ final class Bootstrap {
                     "%s reads entry formats up to %d, but the first voter up to %d. Found a cluster with one release on every voter."
                             .formatted(context.id(), format, leadersFormat));
         }
+        // A new cluster starts with that format.
+        if (!context.network().ownRole().mayVoteAt(format))
+            throw InvalidRequestException.malformed("voters", CertificateRole.whatIsMissingFor(context.id()));
         List<Batch> opening = openingBatches();
         if (!leadersStartingPoint.equals(startingPoint(opening))) {
             throw InvalidRequestException.malformed(

@@ -399,7 +399,11 @@ final class Voter implements Consensus {
 
     @Override
     public List<String> warnings() {
-        return Stream.concat(rejoinWarnings().stream(), zones().warnings().stream())
+        return Stream.of(
+                        rejoinWarnings().stream(),
+                        zones().warnings().stream(),
+                        ticker.formatUpgrade().warnings(voters().all()))
+                .flatMap(each -> each)
                 .toList();
     }
 

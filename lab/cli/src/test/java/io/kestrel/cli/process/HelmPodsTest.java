@@ -66,6 +66,7 @@ class HelmPodsTest extends RealProcessTest {
                         "certs",
                         "--cluster=tickets",
                         "--out=" + secrets.dir(),
+                        "--voter",
                         hosts,
                         "--replica",
                         hosts.replaceFirst("nodes=", "replicas="))

@@ -66,7 +66,7 @@ class OperatorsGuidesTest extends RealProcessTest {
 
     private void makeAndHandOutSecrets() throws IOException {
         terminal.run(security.take("kestrel certs"));
-        terminal.run("kestrel certs --cluster tickets n4=10.0.0.4 n5=10.0.0.5");
+        terminal.run("kestrel certs --cluster tickets --voter n4=10.0.0.4 n5=10.0.0.5");
         terminal.run(replicas.take("kestrel certs"));
         Folders.copy(dir.resolve("secrets"), Files.createDirectories(dir.resolve("etc/kestrel")));
         terminal.run("cp secrets/ca.pem secrets/admin.token secrets/read.token .");

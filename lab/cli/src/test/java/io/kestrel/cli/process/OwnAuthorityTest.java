@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.Credentials;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.lab.tools.Programs;
@@ -106,7 +107,7 @@ class OwnAuthorityTest extends SecureProcessTest {
     @Test
     void certsTakesAnIpv6AddressWithOrWithoutBrackets() throws CertificateParsingException {
         String out = "--out=" + dir.resolve("made");
-        CommandRun.of("certs", "--cluster=tickets", out, "n1=fd00::1,[fd00::2],::1")
+        CommandRun.of("certs", "--cluster=tickets", out, "--voter", "n1=fd00::1,[fd00::2],::1")
                 .succeeded();
 
         assertThat(PemFiles.nodeCertificate(dir.resolve("made/n1"), "tickets")
@@ -118,7 +119,8 @@ class OwnAuthorityTest extends SecureProcessTest {
                         List.of(7, "fd00:0:0:0:0:0:0:2"),
                         List.of(7, "0:0:0:0:0:0:0:1"));
         for (String withPort : List.of("n1=10.0.0.1:50051", "n1=[::1]:50051", "n1=db:5005"))
-            CommandRun.of("certs", "--cluster=tickets", out, withPort).endedWith(2);
+            CommandRun.of("certs", "--cluster=tickets", out, "--voter", withPort)
+                    .endedWith(2);
     }
 
     @Test
@@ -169,8 +171,8 @@ class OwnAuthorityTest extends SecureProcessTest {
                 generator,
                 "-CA middle.pem -CAkey middle.key",
                 365,
-                "subjectAltName=IP:127.0.0.1,URI:" + NodeCertificate.uriOf(clusterName)
-                        + "\nextendedKeyUsage=serverAuth,clientAuth\n");
+                "subjectAltName=IP:127.0.0.1,URI:" + NodeCertificate.uriOf(clusterName) + ",URI:"
+                        + CertificateRole.VOTER_URI + "\nextendedKeyUsage=serverAuth,clientAuth\n");
         shell("cat own.pem middle.pem > node.pem && cp own.key node.key");
     }
 

@@ -45,7 +45,7 @@ class SecondRegionGuideTest extends RealProcessTest {
     @Test
     void everyAcknowledgedSaleIsKeptOrCanBeExportedAndNoKeptSeatIsSoldAgain() throws IOException {
         terminal = closedAfterwards(new Terminal(dir));
-        terminal.run("kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3");
+        terminal.run("kestrel certs --cluster tickets --voter n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3");
         terminal.run(guide.take("kestrel certs --cluster tickets --replica"));
         Folders.copy(dir.resolve("secrets"), Files.createDirectories(dir.resolve("etc/kestrel")));
         terminal.run("mkdir -p /backups/tickets /backups/tickets-2");

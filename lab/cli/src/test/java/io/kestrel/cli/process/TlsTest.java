@@ -107,7 +107,15 @@ class TlsTest extends SecureProcessTest {
     @Test
     void aNodeDoesNotStartWithAnOpenDoorOrUnusableSecrets() throws IOException {
         Path out = dir.resolve("secrets");
-        CommandRun.of("certs", "--cluster", "tickets", "--out", out.toString(), "n1=127.0.0.1,db1.example", "n2=[::1]")
+        CommandRun.of(
+                        "certs",
+                        "--cluster",
+                        "tickets",
+                        "--out",
+                        out.toString(),
+                        "--voter",
+                        "n1=127.0.0.1,db1.example",
+                        "n2=[::1]")
                 .succeeded();
         var made = new Secrets(out);
         String tls = "--tls=" + made.folderOf("n1");

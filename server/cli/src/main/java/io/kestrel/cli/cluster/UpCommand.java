@@ -209,6 +209,7 @@ public final class UpCommand implements Callable<Integer> {
         try {
             Progress.during(
                     () -> {
+                        cluster.renewCertificatesWithNoRole();
                         cluster.startAll();
                         cluster.found();
                         cluster.awaitMembers(STARTUP_LIMIT);

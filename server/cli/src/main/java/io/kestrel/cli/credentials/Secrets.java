@@ -2,6 +2,7 @@ package io.kestrel.cli.credentials;
 
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.client.Credentials;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.protocol.text.TextFiles;
@@ -69,25 +70,26 @@ public record Secrets(Path dir) {
                 || IPAddress.isValidIPv6(text.replaceFirst("^\\[(.*)]$", "$1"));
     }
 
-    /** Whether the certificate that this folder has for the node is a read replica's, even if it has expired. */
-    public boolean isOfAReplica(String node) {
+    /** That of the certificate that this folder has for the node, even if it has expired. */
+    public CertificateRole roleOf(String node) {
         Path file = folderOf(node).resolve(NodeCertificate.CERTIFICATE_FILE);
         return Files.exists(file)
-                && attempt(() ->
-                        NodeCertificate.isOfAReplica(PemFiles.certificates(file).getFirst()));
+                ? attempt(() -> CertificateRole.of(PemFiles.certificates(file).getFirst()))
+                : CertificateRole.NONE;
     }
 
-    /** Replaces any certificate that the node had. */
+    /** For a voter. It replaces any certificate that the node had. */
     public Path issue(String cluster, String node, Collection<String> hosts, Duration life) {
-        return issue(List.of(NodeCertificate.uriOf(cluster)), node, hosts, life);
+        return issue(cluster, CertificateRole.VOTER, node, hosts, life);
     }
 
-    /** The same, but its holder cannot speak as a voter. */
-    public Path issueToAReplica(String cluster, String node, Collection<String> hosts, Duration life) {
-        return issue(List.of(NodeCertificate.uriOf(cluster), NodeCertificate.REPLICA_URI), node, hosts, life);
-    }
-
-    private Path issue(List<String> uris, String node, Collection<String> hosts, Duration life) {
+    public Path issue(String cluster, CertificateRole role, String node, Collection<String> hosts, Duration life) {
+        String member = NodeCertificate.uriOf(cluster);
+        List<String> uris = switch (role) {
+            case VOTER -> List.of(member, CertificateRole.VOTER_URI);
+            case REPLICA -> List.of(member, CertificateRole.REPLICA_URI);
+            case NONE -> List.of(member);
+        };
         return attempt(() -> {
             Authority.open(dir).issue(folderOf(node), uris, node, hosts, life);
             return folderOf(node);

@@ -2,6 +2,7 @@ package io.kestrel.cli.local;
 
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.client.Credentials;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.ClusterId;
@@ -99,6 +100,14 @@ public final class LocalCluster implements AutoCloseable {
     /** Empty unless the cluster is a secure one. */
     public Optional<Secrets> secrets() {
         return Optional.ofNullable(secrets);
+    }
+
+    /** Those that an earlier release made would hold the entry format back. */
+    public void renewCertificatesWithNoRole() {
+        if (secrets == null) return;
+        for (LocalNode node : nodes) {
+            if (secrets.roleOf(node.id()) == CertificateRole.NONE) node.issueCertificate(secrets);
+        }
     }
 
     /** What a client needs in order to do anything here. */

@@ -2,6 +2,7 @@ package io.kestrel.cli.local;
 
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.model.NodeStatus;
 import java.io.File;
@@ -222,18 +223,19 @@ public final class LocalNode {
         throw new ClusterException(id() + " stopped with exit code " + current.exitValue() + ". " + endOfOutput());
     }
 
-    private void issueCertificate(Secrets secrets) {
-        if (Files.exists(secrets.folderOf(id()))) return;
+    void issueCertificate(Secrets secrets) {
         Set<String> hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
         for (String address : List.of(spec.grpc(), spec.http()))
             hosts.add(address.substring(0, address.lastIndexOf(':')));
-        if (spec.isReplica()) secrets.issueToAReplica(cluster.name(), id(), hosts, Secrets.USUAL_LIFE);
-        else secrets.issue(cluster.name(), id(), hosts, Secrets.USUAL_LIFE);
+        CertificateRole role = spec.isReplica() ? CertificateRole.REPLICA : CertificateRole.VOTER;
+        secrets.issue(cluster.name(), role, id(), hosts, Secrets.USUAL_LIFE);
     }
 
     synchronized void spawn() {
         if (isAlive()) throw new IllegalStateException(id() + " is running already");
-        cluster.secrets().ifPresent(this::issueCertificate);
+        cluster.secrets()
+                .filter(secrets -> !Files.exists(secrets.folderOf(id())))
+                .ifPresent(this::issueCertificate);
         List<String> command = new ArrayList<>(cluster.detached() ? detachingPrefix() : List.of());
         int firstFlag = command.size() + 1;
         command.addAll(command());

@@ -1,6 +1,7 @@
 package io.kestrel.cli.node;
 
 import io.kestrel.cli.credentials.PemFiles;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.ServerTls;
@@ -33,7 +34,6 @@ final class CertificateWatch {
 
     private List<String> logged = List.of();
     private long loggedNanos;
-    private final boolean beganAsAReplicas;
     private volatile boolean votes;
 
     private CertificateWatch(Path dir, String cluster) {
@@ -41,7 +41,6 @@ final class CertificateWatch {
         this.cluster = cluster;
         inUse = contents();
         NodeCertificate certificate = PemFiles.nodeCertificate(dir, cluster);
-        beganAsAReplicas = certificate.isOfAReplica();
         forPeers = new MutualTls(certificate, cluster);
         forClients = ServerTls.of(certificate);
     }
@@ -61,16 +60,25 @@ final class CertificateWatch {
 
     void useFor(Member self) {
         votes = self.voter();
-        requireFit(beganAsAReplicas);
-        if (!votes && !beganAsAReplicas)
+        CertificateRole role = forPeers.ownRole();
+        requireFit(role);
+        if (!votes && role != CertificateRole.REPLICA)
             LOG.warn(
-                    "Whoever has this read replica's key can speak as a voter. Give it a certificate from 'kestrel certs --replica'.");
+                    "Whoever has this read replica's key can speak as a voter{}. Give it a certificate from 'kestrel certs --replica'.",
+                    role == CertificateRole.NONE ? " before entry format " + CertificateRole.REQUIRED_FROM_FORMAT : "");
     }
 
-    private void requireFit(boolean isOfAReplica) {
-        if (votes && isOfAReplica)
-            throw new StartupException("The certificate in " + dir
-                    + " is a read replica's, and this node is a voter. Make it one with 'kestrel certs --voter'.");
+    private void requireFit(CertificateRole role) {
+        if (!votes || role == CertificateRole.VOTER) return;
+        // A renewal that left the role out would take the votes of all voters at once.
+        if (role == CertificateRole.REPLICA || forPeers.ownRole() == CertificateRole.VOTER)
+            throw new StartupException(
+                    "The certificate in %s %s, and this node is a voter. Make it one with 'kestrel certs --voter'."
+                            .formatted(
+                                    dir,
+                                    role == CertificateRole.REPLICA
+                                            ? "is a read replica's"
+                                            : "does not name " + CertificateRole.VOTER_URI));
     }
 
     /** Files that cannot be used are tried again each time: they may be half copied, or not yet valid. */
@@ -79,7 +87,7 @@ final class CertificateWatch {
         if (found.equals(inUse)) return;
         try {
             NodeCertificate certificate = PemFiles.nodeCertificate(dir, cluster);
-            requireFit(certificate.isOfAReplica());
+            requireFit(certificate.role());
             forClients.renew(certificate);
             forPeers.renew(certificate);
             inUse = found;

@@ -5,6 +5,7 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Table;
 import io.kestrel.cli.credentials.Secrets;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Member;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
         footer = """
 
         Example:
-          kestrel certs --cluster tickets n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example
+          kestrel certs --cluster tickets --voter n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,db3.example
           kestrel certs --cluster tickets --replica r17=10.0.1.17 r18=10.0.1.18""")
 @SuppressWarnings("NullAway.Init")
 public final class CertsCommand implements Runnable {
@@ -51,8 +52,8 @@ public final class CertsCommand implements Runnable {
             arity = "0..*",
             paramLabel = "ID=HOST[,HOST]",
             description = {
-                "Each voter, and every name or address by which clients reach it.",
-                "A read replica that is renewed so stays one."
+                "Each node, and every name or address by which clients reach it.",
+                "Before --voter and --replica, only nodes that are renewed. They keep their roles."
             })
     Map<String, String> plain = new LinkedHashMap<>();
 
@@ -95,19 +96,18 @@ public final class CertsCommand implements Runnable {
         if (isNew && out.equals(USUAL_FOLDER) && Files.exists(new Secrets(Path.of(".")).authority()))
             throw CommandFailure.invalid(
                     "This folder has the ca.pem of an authority already, so nothing was made. Give --out the folder with its ca.key, or a new one for another cluster.");
+        plain.forEach(this::renewInItsRole);
         Secrets secrets = Secrets.openOrCreate(out);
         if (isNew)
             output.note(
                     "Made a new authority in " + out.toAbsolutePath()
                             + ". No existing cluster accepts its certificates: for one of those, give --out that cluster's folder.");
-        plain.forEach((id, hosts) -> {
-            boolean staysAReplica = secrets.isOfAReplica(id);
-            (staysAReplica ? replicas : voters).put(id, hosts);
-            if (staysAReplica) output.note(id + " stays a read replica. To let it vote, name it after --voter.");
-        });
-        replicas.forEach(
-                (id, hosts) -> secrets.issueToAReplica(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
-        voters.forEach((id, hosts) -> secrets.issue(cluster, id, List.of(hosts.split(",")), Duration.ofDays(days)));
+        nodes.forEach((id, hosts) -> secrets.issue(
+                cluster,
+                voters.containsKey(id) ? CertificateRole.VOTER : CertificateRole.REPLICA,
+                id,
+                List.of(hosts.split(",")),
+                Duration.ofDays(days)));
         output.result(
                 () -> describe(secrets),
                 () -> JsonNodeFactory.instance
@@ -115,6 +115,20 @@ public final class CertsCommand implements Runnable {
                         .put("dir", out.toString())
                         .put("authority", secrets.authority().toString())
                         .put("tokens", secrets.tokens().path().toString()));
+    }
+
+    private void renewInItsRole(String id, String hosts) {
+        switch (new Secrets(out).roleOf(id)) {
+            case VOTER -> voters.put(id, hosts);
+            case REPLICA -> {
+                replicas.put(id, hosts);
+                output.note(id + " stays a read replica. To let it vote, name it after --voter.");
+            }
+            case NONE ->
+                throw CommandFailure.invalid(
+                        "%s has no certificate in %s that names its role, so nothing was made. Name voters after --voter, and read replicas after --replica."
+                                .formatted(id, out));
+        }
     }
 
     private String describe(Secrets secrets) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.credentials.PemFiles;
 import io.kestrel.cli.credentials.Secrets;
 import io.kestrel.cli.local.FreePorts;
+import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.node.ReplicaCalls;
 import io.kestrel.node.api.PeerServices;
@@ -57,6 +59,28 @@ class ReplicaCertificateTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneWithNoRoleBecomesAReplicasAtFormatSixOnOpenConnectionsToo(boolean claimsToVote) {
+        Path old = secrets.issue("tickets", CertificateRole.NONE, "n3", List.of("127.0.0.1"), Secrets.USUAL_LIFE);
+        try (PeerNetwork voter = openAVoter("n1");
+                PeerNetwork holder = open("n3", claimsToVote, old)) {
+            voter.serveWithinHistory(OF_CONSENSUS, CompletableFuture::completedFuture);
+            holder.serveWithinHistory(OF_CONSENSUS, CompletableFuture::completedFuture);
+            voter.serve(PeerServices.FEED, CompletableFuture::completedFuture);
+            voter.setFormatInUse(EntryFormat.EXTENDED_RECORDS);
+            assertThat(isHeard(holder, voter, OF_CONSENSUS)).isTrue();
+            assertThat(isHeard(voter, holder, OF_CONSENSUS)).isTrue();
+
+            voter.setFormatInUse(EntryFormat.ELAPSED_TIME);
+
+            assertThat(isHeard(holder, voter, OF_CONSENSUS)).isFalse();
+            assertThat(isHeard(voter, holder, OF_CONSENSUS)).as("its answer").isFalse();
+            if (!claimsToVote)
+                assertThat(isHeard(holder, voter, PeerServices.FEED)).isTrue();
+        }
+    }
+
     private static boolean isHeard(PeerNetwork from, PeerNetwork to, int service) {
         return from.call(to.self().peerAddress(), PeerNetwork.Lane.CONTROL, service, new byte[1], PATIENCE)
                 .handle((_, failure) -> failure == null)
@@ -64,7 +88,7 @@ class ReplicaCertificateTest {
     }
 
     private Path ofAReplica() {
-        return secrets.issueToAReplica("tickets", "r17", List.of("127.0.0.1"), Secrets.USUAL_LIFE);
+        return secrets.issue("tickets", CertificateRole.REPLICA, "r17", List.of("127.0.0.1"), Secrets.USUAL_LIFE);
     }
 
     private PeerNetwork openAVoter(String id) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(240)
 class WrongFolderTest {
-    private static final String CERTS = "certs --cluster tickets n1=127.0.0.1";
+    private static final String CERTS = "certs --cluster tickets --voter n1=127.0.0.1";
 
     @Test
     void noCommandBeginsASecondSetOfSecretsInSilence(@TempDir Path home) throws Exception {

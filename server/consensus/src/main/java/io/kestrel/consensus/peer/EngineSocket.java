@@ -25,7 +25,7 @@ final class EngineSocket extends PeerSocket.Layer {
 
     private final AtomicBoolean released = new AtomicBoolean();
     private volatile boolean established;
-    private volatile boolean isOfAReplica;
+    private volatile CertificateRole peerRole = CertificateRole.REPLICA;
 
     EngineSocket(SSLEngine engine, PeerSocket connected) {
         super(connected);
@@ -37,13 +37,13 @@ final class EngineSocket extends PeerSocket.Layer {
         encrypted = ByteBuffer.allocate(2 * recordBytes).flip();
     }
 
-    void limitToAReplica() {
-        isOfAReplica = true;
+    void setPeerRole(CertificateRole shown) {
+        peerRole = shown;
     }
 
     @Override
-    public boolean isOfAReplica() {
-        return isOfAReplica;
+    public CertificateRole peerRole() {
+        return peerRole;
     }
 
     void handshake() throws IOException {

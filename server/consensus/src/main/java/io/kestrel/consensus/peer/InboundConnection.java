@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that a peer made. Its requests go to their handlers in order, on its reading thread. */
@@ -23,9 +24,14 @@ final class InboundConnection {
     private final PeerOptions.ReplicaRights replicaRights;
     private volatile @Nullable Hello peer;
 
-    InboundConnection(SocketChannel socket, PeerOptions options, Map<Integer, Service> services, LongAdder sentBytes) {
+    InboundConnection(
+            SocketChannel socket,
+            PeerOptions options,
+            IntSupplier formatInUse,
+            Map<Integer, Service> services,
+            LongAdder sentBytes) {
         this.sentBytes = sentBytes;
-        link = new Link(socket, options);
+        link = new Link(socket, options, formatInUse);
         this.services = services;
         replicaRights = options.replicaRights();
     }

@@ -37,7 +37,7 @@ public final class Lifeline {
     static void open(
             OutboundConnection control, PeerOptions options, InetAddress from, InetSocketAddress to, Hello own) {
         try (SocketChannel socket = SocketChannel.open()) {
-            var link = new Link(socket, options);
+            var link = new Link(socket, options, own::formatInUse);
             var _ = control.ended.thenRun(link::close);
             OutboundConnection.connect(socket, from, to);
             // Before the peer knows whose it is, since its end would then be taken for a death.

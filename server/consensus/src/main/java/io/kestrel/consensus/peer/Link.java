@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 
 /** One connection, and the thread that reads it. Senders write to it themselves, through its {@link Outbox}. */
@@ -23,6 +24,7 @@ final class Link {
     final Outbox outbox;
     private final TcpSocket socket;
     private final Sockets sockets;
+    private final IntSupplier formatInUse;
     /** The socket, or TLS on top of it. */
     private volatile PeerSocket wire;
 
@@ -32,8 +34,10 @@ final class Link {
     private final AtomicLong idleTicks = new AtomicLong();
     private volatile boolean receiving;
     private volatile boolean expectsSilence;
+    private volatile boolean peerClaimsToVote;
 
-    Link(SocketChannel channel, PeerOptions options) {
+    Link(SocketChannel channel, PeerOptions options, IntSupplier formatInUse) {
+        this.formatInUse = formatInUse;
         socket = new TcpSocket(channel);
         sockets = options.sockets();
         wire = socket;
@@ -50,14 +54,20 @@ final class Link {
         own.toFrame().writeTo(out);
         out.flush();
         Hello peer = Hello.readFrom(wire.input());
-        if (peer.member().voter() && isOfAReplica())
-            throw new ProtocolException("it claims to be a voter, with a read replica's certificate");
+        peerClaimsToVote = peer.member().voter();
+        if (peerClaimsToVote && isOfAReplica())
+            throw new ProtocolException("it claims to be a voter, but "
+                    + CertificateRole.whatIsMissingFor(peer.member().id()));
         return peer;
     }
 
-    /** Whether the peer's certificate is for a read replica only. */
+    CertificateRole peerRole() {
+        return wire.peerRole();
+    }
+
+    /** Whether the peer's certificate is for a read replica only. That can become so while the connection is open. */
     boolean isOfAReplica() {
-        return wire.isOfAReplica();
+        return !peerRole().mayVoteAt(formatInUse.getAsInt());
     }
 
     /**
@@ -122,6 +132,7 @@ final class Link {
     }
 
     void tick() {
+        if (peerClaimsToVote && isOfAReplica()) close();
         if (!receiving && !expectsSilence && silentTicks.incrementAndGet() > silenceLimitTicks) close();
         if (idleTicks.incrementAndGet() > pingTicks()) {
             idleTicks.set(0);

@@ -33,6 +33,7 @@ public final class MutualTls implements Sockets {
     /** Without BoringSSL it has no contexts of its own. */
     private record Contexts(
             NodeCertificate certificate,
+            CertificateRole role,
             @Nullable SslContext asClient,
             @Nullable SslContext asServer) {}
 
@@ -51,7 +52,7 @@ public final class MutualTls implements Sockets {
         contexts = contextsOf(certificate, usesBoringSsl);
     }
 
-    /** For new connections. Those that are open stay. */
+    /** For new connections. Those that are open stay, unless it has another role. */
     public void renew(NodeCertificate certificate) {
         contexts = contextsOf(certificate, usesBoringSsl());
         renewalProblem = null;
@@ -62,18 +63,24 @@ public final class MutualTls implements Sockets {
     }
 
     @Override
+    public CertificateRole ownRole() {
+        return contexts.role;
+    }
+
+    @Override
     public CertificateStatus certificateStatus() {
         return new CertificateStatus(contexts.certificate.firstToExpire(), renewalProblem);
     }
 
     private static Contexts contextsOf(NodeCertificate certificate, boolean usesBoringSsl) {
-        if (!usesBoringSsl) return new Contexts(certificate, null, null);
+        if (!usesBoringSsl) return new Contexts(certificate, certificate.role(), null, null);
         SslContextBuilder client = SslContextBuilder.forClient()
                 .keyManager(certificate.key(), certificate.chain())
                 .endpointIdentificationAlgorithm(null);
         SslContextBuilder server = SslContextBuilder.forServer(certificate.key(), certificate.chain())
                 .clientAuth(ClientAuth.REQUIRE);
-        return new Contexts(certificate, boringSsl(client, certificate), boringSsl(server, certificate));
+        return new Contexts(
+                certificate, certificate.role(), boringSsl(client, certificate), boringSsl(server, certificate));
     }
 
     public boolean usesBoringSsl() {
@@ -88,7 +95,7 @@ public final class MutualTls implements Sockets {
             tls.handshake();
             var peer = (X509Certificate) engine.getSession().getPeerCertificates()[0];
             requireMember(peer);
-            if (NodeCertificate.isOfAReplica(peer)) tls.limitToAReplica();
+            tls.setPeerRole(CertificateRole.of(peer));
             return tls;
         } catch (IOException | RuntimeException e) {
             // A connection that merely broke says nothing about anyone's certificate.

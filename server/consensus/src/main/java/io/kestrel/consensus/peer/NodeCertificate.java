@@ -34,9 +34,6 @@ public final class NodeCertificate {
     public static final String KEY_FILE = "node.key";
     public static final String PROTOCOL = "TLSv1.3";
 
-    /** The alternative name that keeps a member's certificate from being a voter's. */
-    public static final String REPLICA_URI = "urn:kestrel:role:replica";
-
     private static final int URI_NAME = 6;
 
     /** P-256 and P-384. BoringSSL, in nodes, browsers and gRPC's libraries, accepts no other curve's signature. */
@@ -103,23 +100,15 @@ public final class NodeCertificate {
         return context;
     }
 
-    public boolean isOfAReplica() {
-        return isOfAReplica(chain.getFirst());
-    }
-
-    public static boolean isOfAReplica(X509Certificate certificate) {
-        try {
-            return hasUri(certificate, REPLICA_URI);
-        } catch (CertificateParsingException _) {
-            return true;
-        }
+    public CertificateRole role() {
+        return CertificateRole.of(chain.getFirst());
     }
 
     static boolean isOf(String cluster, X509Certificate certificate) throws CertificateParsingException {
         return hasUri(certificate, uriOf(cluster));
     }
 
-    private static boolean hasUri(X509Certificate certificate, String uri) throws CertificateParsingException {
+    static boolean hasUri(X509Certificate certificate, String uri) throws CertificateParsingException {
         Collection<List<?>> names = certificate.getSubjectAlternativeNames();
         return names != null
                 && names.stream()

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,11 @@ final class OutboundConnection {
     private volatile long failedNanos;
     private volatile @Nullable String failure;
 
-    OutboundConnection(String address, PeerOptions options) throws IOException {
+    OutboundConnection(String address, PeerOptions options, IntSupplier formatInUse) throws IOException {
         this.address = address;
         replicaRights = options.replicaRights();
         socket = SocketChannel.open();
-        link = new Link(socket, options);
+        link = new Link(socket, options, formatInUse);
     }
 
     /**

@@ -106,6 +106,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final StrangerLimit strangers = new StrangerLimit(MAX_STRANGERS);
     private final Set<InboundConnection> copyingReplicas = new HashSet<>();
     private final Map<String, Hello> heardAt = new ConcurrentHashMap<>();
+    private final Map<String, CertificateRole> roleShownAt = new ConcurrentHashMap<>();
     private final BlockingQueue<Member> refusedVoters = new ArrayBlockingQueue<>(MAX_REFUSED_VOTERS);
     private final HostChoice hostChoice = new HostChoice();
     private final LongAdder sentBytes = new LongAdder();
@@ -332,9 +333,25 @@ public final class PeerNetwork implements AutoCloseable {
         return hello == null || isForeign(hello) ? null : hello.versions();
     }
 
-    /** Says so, if a node of this cluster has shown that this one's release or the cluster's format must change. */
+    public CertificateRole ownRole() {
+        return options.sockets().ownRole();
+    }
+
+    /** What the certificate of the node at this address named when this one last connected to it. */
+    public @Nullable CertificateRole roleAt(String peerAddress) {
+        return roleShownAt.get(peerAddress);
+    }
+
+    /** Says so, if a node of this cluster has shown that this one's release, its certificate or the cluster's format must change. */
     public @Nullable String whyIncompatible() {
         Hello own = hello(history, Lane.CALLS);
+        int agreed = heardAt.values().stream()
+                .filter(peer -> !isForeign(peer))
+                .mapToInt(Hello::formatInUse)
+                .reduce(formatInUse, Math::max);
+        if (self().voter() && !ownRole().mayVoteAt(agreed))
+            return "it cannot vote at entry format %d: %s"
+                    .formatted(agreed, CertificateRole.whatIsMissingFor(self().id()));
         return heardAt.values().stream()
                 .filter(peer -> !isForeign(peer))
                 .map(peer -> own.tooOldFor(peer) instanceof String tooOld
@@ -369,11 +386,13 @@ public final class PeerNetwork implements AutoCloseable {
 
     private OutboundConnection connect(Route route) {
         try {
-            OutboundConnection connection = new OutboundConnection(route.address, options);
+            OutboundConnection connection = new OutboundConnection(route.address, options, () -> formatInUse);
             Hello own = hello(route.history, route.lane);
             Predicate<Member> isAnother = peer -> isAnother(route.address, peer);
             thread(route.lane + "-to-" + route.address)
                     .start(() -> connection.run(hostChoice, host, own, isAnother, peer -> {
+                        // First, so that nobody judges the new hello by an older certificate.
+                        roleShownAt.put(route.address, connection.link.peerRole());
                         if (peer.cluster().equals(options.cluster())) heardAt.put(route.address, peer);
                         else heardAt.remove(route.address);
                         String objection = route.acrossHistories ? objectionTo(peer, null) : objectionTo(peer);
@@ -425,7 +444,8 @@ public final class PeerNetwork implements AutoCloseable {
                     socket.close();
                     continue;
                 }
-                InboundConnection connection = new InboundConnection(socket, options, services, sentBytes);
+                InboundConnection connection =
+                        new InboundConnection(socket, options, () -> formatInUse, services, sentBytes);
                 incoming.add(connection);
                 strangers.enter(connection, socket.socket().getInetAddress());
                 thread("from-" + socket.socket().getPort()).start(() -> serve(connection));
@@ -515,8 +535,14 @@ public final class PeerNetwork implements AutoCloseable {
 
     private void keepTime() {
         var probes = new PathProbes(this::probe);
+        CertificateRole shown = ownRole();
         while (!closed) {
             LockSupport.parkNanos(TICK.toNanos());
+            if (ownRole() != shown) {
+                // Peers see a renewed certificate only on new connections, and the leader may be waiting for this one.
+                shown = ownRole();
+                closeConnections("this node's certificate has another role");
+            }
             long now = System.nanoTime();
             incoming.forEach(connection -> connection.link.tick());
             outgoing.forEach((route, connection) -> {
@@ -541,8 +567,12 @@ public final class PeerNetwork implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        closeConnections("this node is stopping");
+    }
+
+    private void closeConnections(String why) {
         incoming.forEach(connection -> connection.link.close());
-        outgoing.values().forEach(connection -> connection.close("this node is stopping"));
+        outgoing.values().forEach(connection -> connection.close(why));
     }
 
     private Thread.Builder thread(String job) {

@@ -18,9 +18,9 @@ public interface PeerSocket {
 
     InetSocketAddress peerAddress();
 
-    /** Whether the peer's certificate is for a read replica only. */
-    default boolean isOfAReplica() {
-        return false;
+    /** Without certificates, every peer is taken at its word. */
+    default CertificateRole peerRole() {
+        return CertificateRole.VOTER;
     }
 
     /** From any thread. It sends nothing, and fails those who wait. */
@@ -75,8 +75,8 @@ public interface PeerSocket {
         }
 
         @Override
-        public boolean isOfAReplica() {
-            return below.isOfAReplica();
+        public CertificateRole peerRole() {
+            return below.peerRole();
         }
 
         @Override

@@ -27,6 +27,11 @@ public interface Sockets {
         return null;
     }
 
+    /** What new connections show. Without certificates, every peer is taken at its word. */
+    default CertificateRole ownRole() {
+        return CertificateRole.VOTER;
+    }
+
     /** Within one machine, sending bytes costs less than compressing them. */
     default boolean crossesNetwork(PeerSocket connected) {
         return !connected.peerAddress().getAddress().isLoopbackAddress();

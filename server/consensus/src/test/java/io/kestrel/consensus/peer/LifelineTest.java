@@ -91,7 +91,7 @@ class LifelineTest {
                     socket,
                     InetAddress.getLoopbackAddress(),
                     Sockets.resolve(follower.self().peerAddress()));
-            new Link(socket, leader).exchange(helloOn(Lane.CONTROL), true);
+            new Link(socket, leader, () -> EntryFormat.OLDEST).exchange(helloOn(Lane.CONTROL), true);
         }
         assertThat(takenForDead.poll(Eventually.LIMIT.toSeconds(), TimeUnit.SECONDS))
                 .isEqualTo("leader");
@@ -102,7 +102,7 @@ class LifelineTest {
     }
 
     private OutboundConnection openLifeline() throws IOException {
-        var control = new OutboundConnection(follower.self().peerAddress(), leader);
+        var control = new OutboundConnection(follower.self().peerAddress(), leader, () -> EntryFormat.OLDEST);
         Lifeline.open(
                 control,
                 leader,
