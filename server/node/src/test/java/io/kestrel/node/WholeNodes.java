@@ -127,7 +127,7 @@ final class WholeNodes implements AutoCloseable {
         running.put(
                 id,
                 KestrelNode.start(config(id, ports.freeAddress(), false, folder, Map.of())
-                        .withTree(new TreeOptions(List.copyOf(addresses.values()), 8, Duration.ZERO, keep))));
+                        .withTree(new TreeOptions(List.copyOf(addresses.values()), null, 8, Duration.ZERO, keep))));
     }
 
     /** At this voter's address, with its id and the cluster's name. */

@@ -7,6 +7,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -27,6 +28,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -243,6 +245,32 @@ class ReadReplicaTest extends RealProcessTest {
         replica.start();
         assertThat(replica.awaitExit()).isEqualTo(1);
         assertThat(replica.output()).contains("belongs to node n1");
+    }
+
+    @Test
+    void anEmptyReplicaNeedsTheIdBesideAnAddressThatMayBeAnotherClusters() {
+        startChain(1);
+        LocalNode replica = cluster.replicas().getFirst();
+        UUID history = cluster.leader().awaitReady().history();
+        NodeSpec usual = replica.spec();
+        replica.stop();
+        replica.wipe();
+
+        Map.of("", "give --replica-of " + history + "@", UUID.randomUUID() + "@", "is not of the cluster")
+                .forEach((id, why) -> {
+                    replica.reconfigure(_ -> usual.plusArguments("--replica-of", id + "127.0.0.1:1"));
+                    replica.start();
+                    replica.await(
+                            "its objection, or a history",
+                            status -> status.history() != null
+                                    || String.valueOf(status.waitingFor()).contains(why));
+                    assertThat(replica.status().orElseThrow().history()).isNull();
+                    replica.stop();
+                });
+
+        replica.reconfigure(_ -> usual.plusArguments("--replica-of", history + "@127.0.0.1:1"));
+        replica.start();
+        assertThat(replica.awaitReady().history()).isEqualTo(history);
     }
 
     @Test

@@ -117,7 +117,8 @@ final class Rig implements AutoCloseable {
         var machine = new Machine(cluster.addNode(), history);
         machines.add(machine);
         // All the founders may be replaced in time, and a wiped read replica must know some member.
-        String address = machine.node().spec().advertisedPeer();
+        String address =
+                cluster.named(List.of(machine.node().spec().advertisedPeer())).getFirst();
         replicas.forEach(replica -> replica.node().reconfigure(spec -> spec.plusArguments("--replica-of", address)));
         return machine;
     }

@@ -1,7 +1,9 @@
 package io.kestrel.cli.common;
 
 import io.kestrel.consensus.peer.Sockets;
+import io.kestrel.model.AddressList;
 import java.net.InetSocketAddress;
+import java.util.List;
 import picocli.CommandLine.TypeConversionException;
 
 /** A {@code host:port} as given on the command line. */
@@ -41,5 +43,16 @@ public record Address(String host, int port) {
     @Override
     public String toString() {
         return host + ":" + port;
+    }
+
+    /** For an option that takes {@code ID@host:port,host:port}. */
+    public static AddressList parseList(String option, List<String> given) {
+        try {
+            AddressList list = AddressList.parse(given);
+            list.addresses().forEach(Address::parse);
+            return list;
+        } catch (IllegalArgumentException | TypeConversionException e) {
+            throw CommandFailure.invalid("Invalid value for option '" + option + "': " + e.getMessage());
+        }
     }
 }

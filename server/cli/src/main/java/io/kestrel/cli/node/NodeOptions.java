@@ -9,6 +9,7 @@ import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.AddressList;
 import io.kestrel.model.Member;
 import io.kestrel.node.config.KeepLocal;
 import io.kestrel.node.config.NodeConfig;
@@ -97,12 +98,12 @@ final class NodeOptions {
 
     @Option(
             names = "--replica-of",
-            paramLabel = "HOST:PORT",
+            paramLabel = "[ID@]HOST:PORT",
             split = ",",
             description =
-                    "Makes this a read replica. Give the peer address of any member, or of several; it finds its own parent.")
+                    "Makes this a read replica. Give the peer address of any member, or of several with the cluster's ID; it finds its own parent.")
     @Nullable
-    List<Address> replicaOf;
+    List<String> replicaOf;
 
     // Spares a read replica the disk for the old log. Off because a read of an older event then takes a fetch, and
     // fails
@@ -256,10 +257,10 @@ final class NodeOptions {
     }
 
     private TreeOptions tree() {
+        AddressList members = replicaOf == null ? null : Address.parseList("--replica-of", replicaOf);
         return new TreeOptions(
-                replicaOf == null
-                        ? List.of()
-                        : replicaOf.stream().map(Address::toString).toList(),
+                members == null ? List.of() : members.addresses(),
+                members == null ? null : members.cluster(),
                 atLeast(1, "--fan-out", fanOut),
                 Duration.ofMillis(atLeast(0, "--feed-pace-ms", feedPaceMillis)),
                 keptLog());
@@ -283,7 +284,7 @@ final class NodeOptions {
                         "A read replica learns who votes by itself. Leave out --voters, or --replica-of.");
             // Until it has learnt the voters, it repairs its log from the members that it was given.
             Map<String, String> members = new TreeMap<>();
-            replicaOf.forEach(address -> members.put(address.toString(), address.toString()));
+            tree().replicaOf().forEach(address -> members.put(address, address));
             return ConsensusOptions.of(data.toAbsolutePath(), members);
         }
         Map<String, String> founders = new TreeMap<>();

@@ -28,7 +28,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** The options that say which cluster a command is for. */
 public final class ConnectOptions {
@@ -99,13 +98,7 @@ public final class ConnectOptions {
 
     /** For an option that takes an address list. */
     public static AddressList parse(List<String> given) {
-        try {
-            AddressList list = AddressList.parse(given);
-            list.addresses().forEach(Address::parse);
-            return list;
-        } catch (IllegalArgumentException | TypeConversionException e) {
-            throw CommandFailure.invalid("Invalid value for option '--connect': " + e.getMessage());
-        }
+        return Address.parseList("--connect", given);
     }
 
     /** For a tool whose events stay for good, and which may use each address by itself. */

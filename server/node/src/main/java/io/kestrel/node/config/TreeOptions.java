@@ -1,5 +1,6 @@
 package io.kestrel.node.config;
 
+import io.kestrel.model.ClusterId;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A node's part in the tree of read replicas.
  *
  * @param replicaOf peer addresses of any members, through which a read replica finds the cluster; empty on a voter
+ * @param cluster the one that a read replica with an empty folder is to follow, if the addresses name it
  * @param fanOut the most children of a read replica. A voter takes an eighth as many: each child costs it a copy
  *     of the log, read, compressed and sent, on the cores that buyers wait for.
  * @param pace the least time between two deliveries from a voter. Everything below moves in those waves.
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TreeOptions(
         List<String> replicaOf,
+        @Nullable ClusterId cluster,
         int fanOut,
         Duration pace,
         @Nullable KeepLocal keepLocal) {
@@ -27,7 +30,7 @@ public record TreeOptions(
     }
 
     public TreeOptions(List<String> replicaOf, int fanOut, Duration pace) {
-        this(replicaOf, fanOut, pace, null);
+        this(replicaOf, null, fanOut, pace, null);
     }
 
     public boolean isReadReplica() {

@@ -51,6 +51,7 @@ final class ParentSearch implements AutoCloseable {
     private final PeerNetwork network;
     private final ReplicaFile file;
     private final FirstBatch firstBatch;
+    private final FirstHistory firstHistory;
     private final TreePosition treePosition;
     private final Feeder feeder;
     private final DivergenceResolver divergenceResolver;
@@ -58,6 +59,9 @@ final class ParentSearch implements AutoCloseable {
     private final Consumer<HistoryChange> onHistoryChange;
     private final Loop loop;
     private volatile String lastSetback = "none has been asked yet";
+    /** Why this empty replica does not follow the cluster that has answered. */
+    private volatile @Nullable String doubt;
+
     private volatile @Nullable String superseded;
     private volatile @Nullable String behindArchive;
     /** A voter that this search has found to be behind its archive. */
@@ -86,6 +90,7 @@ final class ParentSearch implements AutoCloseable {
         this.network = network;
         this.file = file;
         this.firstBatch = firstBatch;
+        this.firstHistory = new FirstHistory(file.options(), network, ASK_LIMIT);
         this.treePosition = treePosition;
         this.feeder = feeder;
         this.divergenceResolver = divergenceResolver;
@@ -101,7 +106,7 @@ final class ParentSearch implements AutoCloseable {
     }
 
     String lastSetback() {
-        return lastSetback;
+        return Objects.requireNonNullElse(doubt, lastSetback);
     }
 
     /** Why this replica's events may not be the cluster's: by {@link ReplicaFile#whySuperseded}, or by the archive. */
@@ -258,6 +263,11 @@ final class ParentSearch implements AutoCloseable {
         if (answer.verdict() == Verdict.UNFIT && answer.sender().voter() && isBehindItsArchive(address))
             showsALoss = answer.sender();
         if (!(answer.clusterView() instanceof ClusterView clusterView)) return false;
+        if (file.history() == null && firstHistory.objectionTo(address, clusterView) instanceof String objection) {
+            doubt = objection;
+            return false;
+        }
+        doubt = null;
         if (hearsay == null || clusterView.term() >= hearsay.term()) hearsay = clusterView;
         if (followLeads) {
             leads.addAll(answer.referrals());

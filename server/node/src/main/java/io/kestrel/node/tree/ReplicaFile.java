@@ -18,6 +18,7 @@ import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.config.NodeConfig;
+import io.kestrel.node.config.TreeOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -205,6 +206,10 @@ public final class ReplicaFile {
     @Nullable
     Lineage lineage() {
         return content instanceof ReplicaRecord known ? known.lineage() : null;
+    }
+
+    TreeOptions options() {
+        return config.tree();
     }
 
     /** The members given at the start, and then the voters. */
