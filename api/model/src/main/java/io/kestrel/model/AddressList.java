@@ -69,8 +69,9 @@ public record AddressList(@Nullable ClusterId cluster, List<String> addresses) {
                 "addresses",
                 "are several, so they need their cluster's id. If you mean the one that answers at %s, give %s"
                         .formatted(
-                                HostAddress.describe(answers.keySet().stream()
-                                        .filter(host -> answers.get(host).history() != null)
+                                HostAddress.describe(answers.entrySet().stream()
+                                        .filter(answer -> answer.getValue().history() != null)
+                                        .map(Map.Entry::getKey)
                                         .map(HostAddress::parse)
                                         .toList()),
                                 new AddressList(answering.get(), addresses)));
