@@ -44,5 +44,14 @@ When this layer was written, these ran against three nodes, with only the port i
 
 The random calls left out resends and [the known differences](../docs/compatibility.md#differences).
 
+They ran again once [cursors](cursors.md) and [FIX14](bugs/FIX14-umadb-read-gives-no-head.md) were in, on three nodes, before and after a real restore.
+
+| | Result |
+|---|---|
+| `umadb` 0.7.8, without the 5 tests that start its own server | 35 of 35, both times |
+| `eventsourcing-umadb` 0.4.4, on `eventsourcing` 10.0.0a6 | 21 pass and 2 are skipped, both times. `test_insert_select` resends the nil UUID. `test_append_read` sends one request twice and expects two copies. |
+| `test_append_read` with a new UUID for that second request | Passes, with its checks of `head`. On `e82adefd` it stopped earlier, at a missing `head`. After a restore it stops at once, since it takes the head for the number of events. |
+| A slice that was read before the backup, and one after | The first read on and saved. The second was refused in a read, a save and a subscription. |
+
 The DCB project's suite needs k6, and was not run. A script of our own made the same consistency check through `/dcb`:
 20 writers on three nodes for 10 s, with 6,050 commits, 5,978 conflicts and no violation.

@@ -1,4 +1,6 @@
-# A position with no history passes for one of the present (open after a false vouch)
+# A position with no history passes for one of the present
+
+[Cursors](../cursors.md) have since ended this, and replaced the guard below.
 
 **Found by** an independent check of the admitted limits (`known-false-vouch-lets-a-bare-after-over-http-sell-twice`).
 

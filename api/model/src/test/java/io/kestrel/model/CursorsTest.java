@@ -116,7 +116,7 @@ class CursorsTest {
                             .isEqualTo(log.events.get(at - 1));
                     last = cursor;
                 }
-                long now = NOW + fork * 1000;
+                long now = NOW + fork * 1000L;
                 long[] clocks = {now, now, now - DAY, now + 365 * DAY, 0, Long.MAX_VALUE};
                 Log parent = logs.get(random.nextInt(logs.size()));
                 logs.add(

@@ -1,9 +1,8 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
@@ -25,12 +24,20 @@ class BarePositionTest extends RealProcessTest {
     private static final String SALE_AFTER_TWO = """
             {"events": [{"type": "SeatSold", "tags": ["seat:A1"]}],
              "condition": [{"query": {"items": [{"tags": ["seat:A1"]}]}, "after": 2}]}""";
+    private static final List<String> COMMANDS = List.of(
+            "append SeatSold --unless tag=seat:A1",
+            "tail --limit 1",
+            "read",
+            "read --count",
+            "read --export",
+            "consumer create mail");
 
     @Test
-    void aTrueVouchDoesNotStopACallerThatNamesNoHistory() throws IOException {
+    void aTrueVouchDoesNotStopACallerThatSendsCursors() throws IOException {
         vouchAtPositionOne(() -> {});
 
-        assertThat(sell()).isEqualTo(200);
+        assertThat(sellAfter(1)).isEqualTo(409);
+        assertThat(sellAfter(cursorOfTheHead())).isEqualTo(200);
     }
 
     @Test
@@ -38,13 +45,7 @@ class BarePositionTest extends RealProcessTest {
         String lost = vouchAtPositionOne(() -> committed(at(cluster.leader()).settle(sale("Z2", "cy"))));
 
         assertThat(sell("Kestrel-History", lost)).isEqualTo(422);
-        for (String command : List.of(
-                "append SeatSold --unless tag=seat:A1",
-                "tail",
-                "read",
-                "read --count",
-                "read --export",
-                "consumer create mail"))
+        for (String command : COMMANDS)
             assertThat(kestrel((command + " --after 2 --history " + lost).split(" "))
                             .endedWith(ExitCode.INVALID))
                     .matches(run -> (run.out() + run.err()).contains("is a position of the history " + lost));
@@ -58,16 +59,42 @@ class BarePositionTest extends RealProcessTest {
     void aLostPositionIsRefusedWithoutIt() throws IOException {
         vouchAtPositionOne(() -> committed(at(cluster.leader()).settle(sale("Z2", "cy"))));
 
-        assumeTrue(
-                sell() == 422,
-                "expected failure: after a false vouch, a position with no history passes for a new one");
+        assertThat(sell()).isEqualTo(422);
+        for (String command : COMMANDS)
+            assertThat(kestrel((command + " --after 2").split(" ")).endedWith(ExitCode.INVALID))
+                    .matches(run -> (run.out() + run.err()).contains("2 is no cursor"));
+    }
+
+    @Test
+    void theCommandsGiveCursorsAndTakeThemBack() throws IOException {
+        restoreToPositionOne(() -> {});
+        String first = kestrel("append", "A", "--json").succeeded().out();
+        long cursor = cursorOfTheHead();
+        kestrel("append", "B").succeeded();
+
+        assertThat(first).contains("\"last\":2,\"cursor\":" + cursor);
+        for (String command : List.of("read --json", "tail --limit 1 --json"))
+            assertThat(kestrel((command + " --after " + cursor).split(" "))
+                            .succeeded()
+                            .out())
+                    .hasLineCount(1)
+                    .contains("\"position\":3", "\"cursor\":" + (cursor + 1));
+        CommandRun export =
+                kestrel("read", "--export", "--after", Long.toString(cursor)).succeeded();
+        assertThat(export.out()).contains("\"position\":3").doesNotContain("\"position\":2", "cursor");
+        assertThat(export.err()).contains("head 3 (cursor " + (cursor + 1) + ")");
+        String history = String.valueOf(cluster.leader().awaitReady().history());
+        assertThat(kestrel("read", "--after", "2", "--at-least", "3", "--history", history)
+                        .succeeded()
+                        .out())
+                .hasLineCount(1);
     }
 
     @Test
     void afterARestoreItPassesOverNoSaleUntilTheOperatorSaysThatNobodyHoldsALostOne() throws IOException {
         String lost = restoreToPositionOne(() -> {});
         LocalNode node = cluster.leader();
-        assertThat(node.http().post("/v1/append", SALE_AFTER_TWO).body()).contains("beyond_head");
+        assertThat(node.http().post("/v1/append", SALE_AFTER_TWO).body()).contains("other_history");
         committed(at(node).settle(sale("A1", "ann")));
 
         assertThat(sell()).isEqualTo(422);
@@ -83,7 +110,7 @@ class BarePositionTest extends RealProcessTest {
                  "condition": {"failIfEventsMatch": {"items": [{"tags": ["seat:A1"]}]}, "after": 2}}""").code()).isEqualTo(422);
         kestrel("append", "SeatSold", "--unless", "tag=seat:A1", "--after", "2").endedWith(ExitCode.INVALID);
 
-        kestrel("append", "SeatSold", "--unless", "tag=seat:A2", "--after", "2").succeeded();
+        kestrel("append", "SeatSold", "--unless", "tag=seat:A2", "--after", "2").endedWith(ExitCode.INVALID);
         for (String after : new String[] {"0", "4"})
             kestrel(
                             "append",
@@ -100,7 +127,8 @@ class BarePositionTest extends RealProcessTest {
         assertThat(node.http()
                         .post("/v1/append?timeoutMillis=60000", SALE_AFTER_TWO.replace("A1", "A3"))
                         .code())
-                .isEqualTo(200);
+                .as("though nothing matches since the fork")
+                .isEqualTo(422);
         assertThat(sell("Kestrel-History", String.valueOf(node.awaitReady().history())))
                 .isEqualTo(200);
         node.stop();
@@ -111,6 +139,7 @@ class BarePositionTest extends RealProcessTest {
         assertThat(at(node).settle(overGrpc))
                 .as("judged as it is, against the sale just made")
                 .isInstanceOf(AppendResult.Conflict.class);
+        kestrel("append", "SeatSold", "--unless", "tag=seat:A2", "--after", "2").succeeded();
     }
 
     @Test
@@ -121,19 +150,16 @@ class BarePositionTest extends RealProcessTest {
         AppendResult answer = client().append(Append.of(Event.of("SeatSold", "seat:A1"))
                 .onlyIf(Clause.noneAfter(Query.tagged("seat:A1"), Position.of(2))));
 
-        assumeFalse(
-                answer instanceof AppendResult.Committed,
-                "expected failure: after a restore, a new client takes a lost position for one of the history that it finds");
         assertThat(answer).isInstanceOf(AppendResult.Invalid.class);
     }
 
-    /** To the node, and to the paying client, this is the case above. Any fix of that must keep this working. */
+    /** With a position in place of the cursor, this would be the case above. */
     @Test
     void afterARestoreOneServerPaysForAHoldThatAnotherHasMadeSince() {
         restoreToPositionOne(() -> {});
         long heldAt = committed(client().append(Append.of(Event.of("SeatHeld", "seat:A1"))))
                 .last()
-                .value();
+                .cursor();
 
         committed(client().append(Append.of(Event.of("SeatPaid", "seat:A1"))
                 .onlyIf(Clause.noneAfter(Query.tagged("seat:A1"), Position.of(heldAt)))));
@@ -191,6 +217,23 @@ class BarePositionTest extends RealProcessTest {
                         .value())
                 .isEqualTo(2);
         return history;
+    }
+
+    private long cursorOfTheHead() throws IOException {
+        return new ObjectMapper()
+                .readTree(cluster.leader()
+                        .http()
+                        .post("/v1/count?timeoutMillis=60000", "{}")
+                        .body())
+                .get("cursor")
+                .asLong();
+    }
+
+    private int sellAfter(long cursor) throws IOException {
+        return cluster.leader()
+                .http()
+                .post("/v1/append?timeoutMillis=60000", SALE_AFTER_TWO.replace(": 2}", ": " + cursor + "}"))
+                .code();
     }
 
     private int sell(String... headers) throws IOException {

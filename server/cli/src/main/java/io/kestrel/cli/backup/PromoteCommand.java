@@ -12,7 +12,6 @@ import io.kestrel.cli.common.Output;
 import io.kestrel.cli.importing.RulesChoice;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.DamagedLogException;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.promotion.Promotion;
@@ -235,6 +234,5 @@ public final class PromoteCommand implements Runnable {
                         .put("hash", head.hash().toString())
                         .put("newerFromArchive", newer)
                         .put("parent", parent.toString()));
-        if (!rehearsal) output.note(LostPositions.noteAbout(parent));
     }
 }

@@ -23,7 +23,6 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.compress.DamagedBlockException;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.Rule;
 import io.kestrel.node.BackupRestorer;
 import io.kestrel.node.archive.IndexRestorer;
@@ -297,7 +296,6 @@ public final class RestoreCommand implements Runnable {
             output.note(
                     "Without --parent-dead this is a rehearsal: the cluster gets another id, and no client or reader of the old one follows it.");
         else if (!knowsAncestry && !hasDamagedLineage) output.note(place + NO_ANCESTRY);
-        if (parentDead && parent != null) output.note(LostPositions.noteAbout(parent));
     }
 
     static String lastStampOf(ChainHead head) {

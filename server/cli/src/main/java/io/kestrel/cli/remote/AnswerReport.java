@@ -29,17 +29,23 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
             case Committed(Position first, Position last, boolean duplicate) ->
                 new AnswerReport(
                         ExitCode.OK,
-                        "Committed at " + first + (duplicate ? ", by an earlier append with this key." : "."),
+                        "Committed at " + EventFormat.place(first)
+                                + (duplicate ? ", by an earlier append with this key." : "."),
                         json.put("answer", "committed")
                                 .put("first", first.value())
                                 .put("last", last.value())
+                                .put("cursor", last.cursor())
                                 .put("duplicate", duplicate));
             case Conflict conflict
             when conflict.cause() instanceof BrokenClause(int clause, Position position) ->
                 new AnswerReport(
                         ExitCode.CONFLICT,
-                        "Conflict: the event at " + position + " breaks clause " + clause + ". Nothing was appended.",
-                        json.put("answer", "conflict").put("clause", clause).put("position", position.value()));
+                        "Conflict: the event at " + EventFormat.place(position) + " breaks clause " + clause
+                                + ". Nothing was appended.",
+                        json.put("answer", "conflict")
+                                .put("clause", clause)
+                                .put("position", position.value())
+                                .put("cursor", position.cursor()));
             case Conflict other -> throw new IllegalStateException("a lone append got " + other);
             case Declined declined ->
                 new AnswerReport(

@@ -6,17 +6,12 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Append;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
-import io.kestrel.model.Consistency;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
-import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
-import io.kestrel.model.Read;
-import io.kestrel.model.ReadResult;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -88,10 +83,7 @@ public final class AppendCommand implements Callable<Integer> {
             description = "Conflict if events match this. Each use adds a clause.")
     List<Query> unless = new ArrayList<>();
 
-    @Option(
-            names = "--after",
-            paramLabel = "POSITION",
-            description = "--unless counts only events after this position.")
+    @Option(names = "--after", paramLabel = "CURSOR", description = "--unless counts only events after this cursor.")
     long after;
 
     @Mixin
@@ -156,31 +148,18 @@ public final class AppendCommand implements Callable<Integer> {
         Event event = Event.of(type, tags, data.equals("-") ? Data.wrap(System.in.readAllBytes()) : Data.of(data))
                 .withMetadata(metadata)
                 .withAmounts(amounts());
+        if (unless.isEmpty() && (after != 0 || tolerate != 0)) {
+            throw CommandFailure.invalid("--after and --tolerate mean nothing without --unless QUERY.");
+        }
         Append append = Append.of(event)
-                .onlyIf(condition())
                 .within(limits.stream().map(LimitOptions::toLimit).toList())
                 .withKey(key);
         if (followUp != null) append = append.followedBy(followUp.following(event));
         if (notAfter != null) append = append.notAfter(notAfter.toInstant());
         try (KestrelClient client = connection.open(history.given)) {
-            if (history.given == null && after > 0)
-                requireNoLostPosition(client, append.condition().clauses());
-            return AnswerReport.of(client.append(append), key).print(output, key);
+            return AnswerReport.of(client.append(append.onlyIf(condition(history.position(client, after)))), key)
+                    .print(output, key);
         }
-    }
-
-    /** The client would pin the present history, of which the position need not be. */
-    private void requireNoLostPosition(KestrelClient client, List<Clause> clauses) {
-        // Its answer brings the ancestors.
-        client.read(Read.of().with(Consistency.ANY));
-        if (!(LostPositions.of(client.history().orElseThrow(), client.ancestors())
-                        .orElse(null)
-                instanceof LostPositions lost)) return;
-        ReadResult passedOver = client.read(lost.passedOverBy(clauses));
-        // What a resend passes over may be its own event. The store then answers by its key.
-        KeyLookup known = client.lookUp(key);
-        if (known.committed() == null && known.declined() == null)
-            lost.requireNone(clauses, passedOver, "Name its history with --history");
     }
 
     /** A tag may have an equals sign of its own. */
@@ -197,12 +176,8 @@ public final class AppendCommand implements Callable<Integer> {
         return byTag;
     }
 
-    private Condition condition() {
-        if (unless.isEmpty() && (after != 0 || tolerate != 0)) {
-            throw CommandFailure.invalid("--after and --tolerate mean nothing without --unless QUERY.");
-        }
-        return new Condition(unless.stream()
-                .map(query -> new Clause(query, Position.of(after), tolerate))
-                .toList());
+    private Condition condition(Position seen) {
+        return new Condition(
+                unless.stream().map(query -> new Clause(query, seen, tolerate)).toList());
     }
 }

@@ -38,10 +38,7 @@ public final class ConsumerCommand {
     private static final String[] HEADINGS = {"NAME", "POSITION", "EVENTS LEFT", "OLDEST", "PARKED"};
 
     static final class Settings {
-        @Option(
-                names = "--after",
-                paramLabel = "POSITION",
-                description = "Begin after this position. The default is 0.")
+        @Option(names = "--after", paramLabel = "CURSOR", description = "Begin after this cursor. The default is 0.")
         long after;
 
         @Mixin
@@ -89,7 +86,7 @@ public final class ConsumerCommand {
                 settings.strict);
         ConsumerLimits.validate(consumer);
         try (KestrelClient client = connection.open(settings.history.given)) {
-            client.consumers().put(consumer);
+            client.consumers().put(consumer.after(settings.history.position(client, settings.after)));
             ConsumerStatus status = statusOf(name, client);
             output.result(
                     () -> "%s is ready for workers. Events left: %s."
@@ -114,9 +111,9 @@ public final class ConsumerCommand {
             @Parameters(paramLabel = "NAME") String name,
             @Option(
                             names = "--after",
-                            paramLabel = "POSITION",
+                            paramLabel = "CURSOR",
                             defaultValue = "0",
-                            description = "Only the messages that are parked after this position.")
+                            description = "Only the messages that are parked after this cursor.")
                     long after,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
@@ -127,9 +124,14 @@ public final class ConsumerCommand {
             ObjectNode json = toJson(status);
             var list = json.putArray("parkedMessages");
             for (ParkedMessage one : parked) {
-                table.add(one.position(), one.last(), one.attempts(), EventFormat.printable(one.error()));
+                table.add(
+                        EventFormat.place(one.position()),
+                        one.last(),
+                        one.attempts(),
+                        EventFormat.printable(one.error()));
                 list.addObject()
                         .put("position", one.position().value())
+                        .put("cursor", one.position().cursor())
                         .put("last", one.last().value())
                         .put("attempts", one.attempts())
                         .put("error", one.error());
@@ -142,10 +144,10 @@ public final class ConsumerCommand {
         });
     }
 
-    @Command(description = "Deliver parked messages again: the one at POSITION, or else all.")
+    @Command(description = "Deliver parked messages again: the one at CURSOR, or else all.")
     void replay(
             @Parameters(paramLabel = "NAME") String name,
-            @Parameters(arity = "0..1", paramLabel = "POSITION") @Nullable Long position,
+            @Parameters(arity = "0..1", paramLabel = "CURSOR") @Nullable Long position,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
         try (KestrelClient client = connection.open()) {
@@ -160,7 +162,7 @@ public final class ConsumerCommand {
     @Command(description = "Give a parked message up for good.")
     void discard(
             @Parameters(paramLabel = "NAME") String name,
-            @Parameters(paramLabel = "POSITION") long position,
+            @Parameters(paramLabel = "CURSOR") long position,
             @Mixin ConnectOptions connection,
             @Mixin Output output) {
         try (KestrelClient client = connection.open()) {
@@ -215,6 +217,7 @@ public final class ConsumerCommand {
     private static ObjectNode toJson(ConsumerStatus status) {
         ObjectNode json = toJson(status.definition())
                 .put("position", status.position().value())
+                .put("cursor", status.position().cursor())
                 .put("lagEvents", status.lagEvents())
                 .put("lagMillis", status.lagMillis())
                 .put("parked", status.parked());
@@ -229,7 +232,7 @@ public final class ConsumerCommand {
             item.types().forEach(one.putArray("types")::add);
             item.tags().forEach(one.putArray("tags")::add);
         }
-        return json.put("after", consumer.after().value())
+        return json.put("after", consumer.after().cursor())
                 .put("orderBy", consumer.orderBy())
                 .put("maxAttempts", consumer.maxAttempts())
                 .put("ackWithinMillis", consumer.ackWithin().toMillis())

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.model.Data;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -19,7 +20,7 @@ public final class EventFormat {
     private EventFormat() {}
 
     static void print(StoredEvent event, Output output) {
-        output.result(() -> forPeople(event), () -> toJson(event));
+        output.result(() -> forPeople(event), () -> withCursor(event));
     }
 
     /** @param wholeAppends whether to mark the last match of each append: for people, by an empty line after it */
@@ -27,8 +28,21 @@ public final class EventFormat {
         if (wholeAppends)
             output.result(
                     () -> forPeople(event) + (event.lastOfAppend() ? "\n" : ""),
-                    () -> toJson(event).put("lastOfAppend", event.lastOfAppend()));
+                    () -> withCursor(event).put("lastOfAppend", event.lastOfAppend()));
         else print(event, output);
+    }
+
+    /** For people, who must give commands the cursor where that differs. */
+    static String place(Position position) {
+        return place(position.value(), position.cursor());
+    }
+
+    static String place(long position, long cursor) {
+        return cursor == position ? Long.toString(position) : position + " (cursor " + cursor + ")";
+    }
+
+    private static ObjectNode withCursor(StoredEvent event) {
+        return toJson(event).put("cursor", event.position().cursor());
     }
 
     private static String forPeople(StoredEvent stored) {

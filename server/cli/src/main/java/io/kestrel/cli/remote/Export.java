@@ -10,13 +10,16 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 record Export(
         ConnectOptions connection,
         Output output,
-        long after,
-        Consistency consistency,
+        HistoryOption named,
+        long afterAsGiven,
+        Function<KestrelClient, Consistency> consistency,
         @Nullable String untilHash) {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -47,26 +51,35 @@ record Export(
 
     private void printAll() {
         long head;
+        long after;
+        Cursors cursors;
         BatchSource source;
-        try (KestrelClient client = connection.open()) {
-            head = client.read(Read.of(Selection.count(Query.ALL)).with(consistency))
+        try (KestrelClient client = connection.open(named.given)) {
+            // The batches are fetched past the client, so this read has it judge the number.
+            Position given = named.position(client, afterAsGiven);
+            head = client.read(Read.of(Selection.count(Query.ALL).after(given)).with(consistency.apply(client)))
                     .head()
                     .value();
             NodeStatus status = client.status();
+            cursors = Cursors.of(status);
+            after = (named.given == null
+                            ? cursors.positionOf("after", afterAsGiven)
+                            : cursors.positionOfNamed("after", afterAsGiven))
+                    .value();
             UUID history = client.history().orElseGet(() -> Objects.requireNonNull(status.history()));
             source = new BatchSource(
                     connection, BatchSource.addressesOf(connection, status), history, connection.timeoutOr(TIMEOUT));
         }
         try (source) {
-            if (after <= head) head = printThrough(head, source);
+            if (after <= head) head = printThrough(after, head, source);
         }
-        output.note("head " + head);
+        output.note("head " + EventFormat.place(head, cursors.cursorOf(Position.of(head))));
     }
 
     /** Returns the last position. */
-    private long printThrough(long head, BatchSource source) {
+    private long printThrough(long after, long head, BatchSource source) {
         var lines = new HistoryLines(after, output);
-        ChainHead end = fetchThrough(head, source, lines);
+        ChainHead end = fetchThrough(after, head, source, lines);
         if (untilHash != null && !isAsked(end))
             throw new CommandFailure(
                     ExitCode.FAILED,
@@ -76,7 +89,7 @@ record Export(
         return end.position();
     }
 
-    private ChainHead fetchThrough(long head, BatchSource source, HistoryLines lines) {
+    private ChainHead fetchThrough(long after, long head, BatchSource source, HistoryLines lines) {
         // This is later than every real head at its position, so the first batch is the one with the event at `after`.
         ChainHead reached = after == 0 ? ChainHead.EMPTY : new ChainHead(after - 1, UNKNOWN_HASH, Long.MAX_VALUE);
         while (!isAsked(reached)) {

@@ -1,19 +1,26 @@
 package io.kestrel.cli.remote;
 
 import io.kestrel.cli.common.CommandFailure;
+import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Cursors;
+import io.kestrel.model.Position;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Says which history the position of {@code --after} belongs to. */
+/** Says which history a command's numbers are positions of. Without it they are cursors. */
 final class HistoryOption {
     @Option(
             names = "--history",
             paramLabel = "ID",
-            description =
-                    "The history that --after belongs to. A position that a vouch or a restore may have lost is then refused.")
+            description = "Take the numbers for positions of this history, and not for cursors.")
     @Nullable
     UUID given;
+
+    Position position(KestrelClient client, long number) {
+        Position plain = Position.of(number);
+        return given == null || Cursors.isBeyondPositions(number) ? plain : client.positionIn(given, plain);
+    }
 
     @Nullable
     UUID of(boolean hasAfter) {

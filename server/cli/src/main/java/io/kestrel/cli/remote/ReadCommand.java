@@ -39,13 +39,13 @@ public final class ReadCommand implements Runnable {
     @Mixin
     Filter filter = new Filter();
 
-    @Option(names = "--after", paramLabel = "POSITION", description = "Only events after this position.")
+    @Option(names = "--after", paramLabel = "CURSOR", description = "Only events after this cursor.")
     long after;
 
     @Mixin
     HistoryOption history = new HistoryOption();
 
-    @Option(names = "--before", paramLabel = "POSITION", description = "Only events before this position.")
+    @Option(names = "--before", paramLabel = "CURSOR", description = "Only events before this cursor.")
     long before = Position.END.value();
 
     @Option(
@@ -87,8 +87,8 @@ public final class ReadCommand implements Runnable {
     // and no journal entry covers it.
     @Option(
             names = "--at-least",
-            paramLabel = "POSITION",
-            description = "Accept an answer that lags, if it reaches this position. 0 accepts any.")
+            paramLabel = "CURSOR",
+            description = "Accept an answer that lags, if it reaches this cursor. 0 accepts any.")
     @Nullable
     Long atLeast;
 
@@ -100,18 +100,23 @@ public final class ReadCommand implements Runnable {
 
     @Override
     public void run() {
-        Consistency consistency = atLeast == null ? Consistency.FRESH : Consistency.atLeast(Position.of(atLeast));
         if (export) {
-            export(consistency);
+            export();
             return;
         }
         if (until != null) throw CommandFailure.invalid("--until goes with --export. Other reads take --before.");
-        var selection = new Selection(filter.query(), Position.of(after), Position.of(before), mode(), limit);
+        var whole = new Selection(filter.query(), Position.START, Position.END, mode(), limit);
         connection.read(history.given, client -> {
+            Selection selection = whole.after(history.position(client, after)).before(history.position(client, before));
+            Consistency consistency = consistency(client);
             if (count || sum) printFigure(client.read(Read.of(selection).with(consistency)));
             else if (newest) printNewest(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
         });
+    }
+
+    private Consistency consistency(KestrelClient client) {
+        return atLeast == null ? Consistency.FRESH : Consistency.atLeast(history.position(client, atLeast));
     }
 
     private Selection.Mode mode() {
@@ -123,7 +128,7 @@ public final class ReadCommand implements Runnable {
         return backwards ? Selection.Mode.BACKWARDS : Selection.Mode.FORWARDS;
     }
 
-    private void export(Consistency consistency) {
+    private void export() {
         if (!filter.query().equals(Query.ALL)
                 || count
                 || sum
@@ -133,13 +138,7 @@ public final class ReadCommand implements Runnable {
                 || limit != Selection.NO_LIMIT
                 || before != Position.END.value())
             throw CommandFailure.invalid("--export prints the whole history. Only --after and --until can narrow it.");
-        // The batches are fetched past the client, so a read has it judge the position.
-        if (history.given != null)
-            connection.read(
-                    history.given,
-                    client -> client.read(Read.of(Selection.count(Query.ALL).after(Position.of(after)))
-                            .with(consistency)));
-        new Export(connection, output, Position.of(after).value(), consistency, until).print();
+        new Export(connection, output, history, after, this::consistency, until).print();
     }
 
     private void printFigure(ReadResult result) {
@@ -150,8 +149,9 @@ public final class ReadCommand implements Runnable {
                 () -> JsonNodeFactory.instance
                         .objectNode()
                         .put(sum ? "sum" : "count", figure)
-                        .put("head", result.head().value()));
-        output.note("head " + result.head());
+                        .put("head", result.head().value())
+                        .put("cursor", result.head().cursor()));
+        output.note("head " + EventFormat.place(result.head()));
     }
 
     private void printNewest(ReadResult result) {
@@ -161,8 +161,9 @@ public final class ReadCommand implements Runnable {
                     () -> JsonNodeFactory.instance
                             .objectNode()
                             .put("position", position.value())
+                            .put("cursor", position.cursor())
                             .put("type", type));
-        output.note("head " + result.head());
+        output.note("head " + EventFormat.place(result.head()));
     }
 
     private void printEvents(KestrelClient client, Selection selection, Consistency consistency) {
@@ -171,7 +172,10 @@ public final class ReadCommand implements Runnable {
                 EventFormat.print(event, wholeAppends, output);
                 if (output.isClosed()) return;
             }
-            output.note(scan.truncated() ? "More events match than --limit lets through." : "head " + scan.head());
+            output.note(
+                    scan.truncated()
+                            ? "More events match than --limit lets through."
+                            : "head " + EventFormat.place(scan.head()));
         }
     }
 }

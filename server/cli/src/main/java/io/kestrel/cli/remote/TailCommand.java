@@ -37,8 +37,8 @@ public final class TailCommand implements Runnable {
 
     @Option(
             names = "--after",
-            paramLabel = "POSITION",
-            description = "Begin after this position. Default: with the last 10 matches.")
+            paramLabel = "CURSOR",
+            description = "Begin after this cursor. Default: with the last 10 matches.")
     @Nullable
     Long after;
 
@@ -82,10 +82,8 @@ public final class TailCommand implements Runnable {
         ReadResult recent =
                 client.read(Read.of(Selection.events(query).backwards().limit(after == null ? RECENT_EVENTS : 0))
                         .with(Consistency.ANY));
-        if (after != null) return Position.of(after);
+        if (after != null) return history.position(client, after);
         List<StoredEvent> events = recent.first().events();
-        return events.isEmpty()
-                ? recent.head()
-                : Position.of(events.getLast().position().value() - 1);
+        return events.isEmpty() ? recent.head() : events.getLast().position().previous();
     }
 }

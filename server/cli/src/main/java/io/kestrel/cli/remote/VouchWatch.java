@@ -5,7 +5,6 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.NodeHandle;
 import io.kestrel.model.Ancestor;
-import io.kestrel.model.LostPositions;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Vouch;
 import java.time.Duration;
@@ -78,13 +77,8 @@ record VouchWatch(ConnectOptions connection, String address, NodeStatus before, 
                 .map(parent -> " It keeps the events through position %d. %s"
                         .formatted(parent.fork().position().value(), whoFollows(parent)))
                 .orElse("");
-        String barePositions = status.ancestors().stream()
-                .findFirst()
-                .filter(parent -> parent.cause() != Ancestor.Cause.VOUCH)
-                .map(parent -> " " + LostPositions.noteAbout(parent.history()))
-                .orElse("");
         String leader = status.leader() == null ? " It has no leader yet; see 'kestrel status'." : "";
-        return "The cluster has gone on as history " + status.history() + "." + fork + leader + barePositions;
+        return "The cluster has gone on as history " + status.history() + "." + fork + leader;
     }
 
     private static String whoFollows(Ancestor parent) {
