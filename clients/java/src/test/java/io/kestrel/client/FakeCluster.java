@@ -57,6 +57,9 @@ final class FakeCluster implements AutoCloseable {
     /** Stands between a request to append and the log. A null answer is never sent. */
     volatile Function<Group, @Nullable List<AppendResult>> onAppend = log::append;
 
+    /** If not, {@link #onAppend} gets every attempt. */
+    volatile boolean keepsOrder = true;
+
     private final Set<Long> judged = ConcurrentHashMap.newKeySet();
 
     FakeCluster(int size) {
@@ -134,7 +137,7 @@ final class FakeCluster implements AutoCloseable {
     /** As a leader does, but it refuses at once what a leader would first hold back. */
     @Nullable
     List<AppendResult> judge(Group group, ByteString orderBytes) {
-        if (orderBytes.isEmpty()) return onAppend.apply(group);
+        if (orderBytes.isEmpty() || !keepsOrder) return onAppend.apply(group);
         var order = new CallOrder(orderBytes);
         if (!IntStream.range(0, order.predecessorCount()).allMatch(i -> judged.contains(order.predecessor(i))))
             return group.answerAll(new AppendResult.Refused("out of order", Duration.ZERO));

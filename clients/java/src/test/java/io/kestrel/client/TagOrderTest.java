@@ -149,6 +149,7 @@ class TagOrderTest {
     private AppendResult secondOfTwo(@Nullable AppendResult toFirst, @Nullable AppendResult toSecond) {
         KestrelClient client = cluster.connect(0);
         client.count(Query.ALL);
+        cluster.keepsOrder = false;
         var tried = new AtomicBoolean();
         cluster.onAppend = group -> {
             boolean isFirst = group.members().get(0).key().equals("first");

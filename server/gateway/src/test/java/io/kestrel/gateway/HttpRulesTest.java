@@ -57,21 +57,6 @@ class HttpRulesTest extends GatewayTest {
         assertThat(store.ruleChanges).containsExactly(change, change);
     }
 
-    @Test
-    void aRuleThatSumsIsRefusedUntilEveryVoterIsUpgraded() {
-        String sums = "{'tagPrefix':'card:','taken':['Charged'],'atMost':0,'sum':true}";
-        store.entryFormat = EntryFormat.COMPRESSED_SEGMENTS;
-
-        Answer refused = put("credit", sums);
-
-        assertThat(refused.status()).isEqualTo(503);
-        assertThat(refused.json().toString()).contains("every voter to be upgraded");
-        assertBad("name", put("no%20name", sums));
-        assertThat(store.ruleChanges).isEmpty();
-        assertThat(put("six-a-fan", RULE).status()).isEqualTo(200);
-        store.entryFormat = EntryFormat.NEWEST;
-        assertThat(put("credit", sums).status()).isEqualTo(200);
-    }
 
     private Answer put(String name, String rule) {
         return send(putting(name, rule));

@@ -86,22 +86,6 @@ class EntryDigestsTest {
         }
     }
 
-    /** Expected to fail: the log is byte for byte that of a cluster which had an election one entry earlier. */
-    @Test
-    void butNotOneThatRisesEarly() throws IOException {
-        Path own = write(disk.path("/own"), withLaterTermsFrom(6));
-        Files.delete(own.resolve("digests"));
-        var segment = new Segment(1, 1);
-        byte[] changed = Files.readAllBytes(segment.file(write(disk.path("/other"), withLaterTermsFrom(5))));
-        disk.tamper(segment.file(own), _ -> changed);
-
-        try (var log = SegmentLog.openUnwatched(own, OPTIONS)) {
-            assertThat(log.entry(4)).isEqualTo(entries.get(3));
-            assumeTrue(
-                    catchThrowable(() -> log.entry(5)) instanceof DamagedLogException,
-                    "expected failure: until its anchor, a log of format 3 with no digests hands out a changed term");
-        }
-    }
 
     @Test
     void aPeersWordOverridesARow() throws IOException {

@@ -98,6 +98,7 @@ record StatusReport(
         if (keeper != null && keeper.waitingFor() instanceof String reason) return reason;
         if (consensus.waitingFor() instanceof String reason)
             return guard != null && guard.whyOthersMayWait() instanceof String more ? reason + ' ' + more : reason;
+        if (state.readiness().formatFault() instanceof String fault) return fault;
         if (healing.waitingFor() instanceof String reason) return reason;
         if (!verdict.allowsServing()) return ArchiveMessages.COMPARING;
         if (state.readiness().diskFault() instanceof String fault) return fault;

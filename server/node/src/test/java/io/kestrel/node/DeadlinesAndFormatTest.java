@@ -83,6 +83,7 @@ class DeadlinesAndFormatTest {
                             .join())
                     .hasCauseInstanceOf(UnavailableException.class);
             assertThat(node.store().status().ready()).isFalse();
+            assertThat(node.store().status().waitingFor()).contains("writes entry format 4", "needs format 5");
 
             node.consensus.format = EntryFormat.LEAST_SERVED;
             assertThat(appends).noneMatch(append -> node.commit(append).duplicate());

@@ -249,9 +249,6 @@ public final class Call {
         admission.sampler().read(permit.token().name(), selections);
     }
 
-    public int entryFormat() {
-        return admission.store().ping().entryFormat();
-    }
 
     public @Nullable UUID history() {
         return admission.store().history();
@@ -349,11 +346,6 @@ public final class Call {
         return new ConsumerCalls(new ScopedStore(admission, permit, caller), numbering(), this::requireOpen);
     }
 
-    /** Whether this node serves, but in a cluster that may still have voters of the previous release. */
-    public boolean awaitsUpgrade() {
-        var ping = admission.store().ping();
-        return ping.ready() && ping.entryFormat() < EntryFormat.APPEND_EXTRAS;
-    }
 
     public Position changeRule(Administration admin, RuleChange change) {
         Limits.validate(change);

@@ -90,11 +90,6 @@ record RuleRoutes(Administration admin) {
     private void change(@Nullable Rule rule, boolean force, Request request, Call call, Response response) {
         String key = Objects.requireNonNullElseGet(request.idempotencyKey(), Keys::next);
         var change = new RuleChange(request.lastSegment(), rule, key, force);
-        if (rule != null && rule.sum() && call.awaitsUpgrade()) {
-            Limits.validate(change);
-            // The store would refuse it too, but below that cannot be told from a change that is in doubt.
-            throw new UnavailableException("sums need every voter to be upgraded first", Duration.ofSeconds(1));
-        }
         Position position;
         try {
             position = call.changeRule(admin, change);

@@ -270,10 +270,6 @@ public final class Appends implements AutoCloseable {
 
     private void accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
         if (!readiness.isReady()) pending.giveUp(readiness.refusal());
-        else if (pending.hasExtras() && writableFormat.getAsInt() < EntryFormat.APPEND_EXTRAS)
-            pending.giveUp(Unavailable.extrasNeedUpgrade());
-        else if (pending.caller.order() != null && writableFormat.getAsInt() < EntryFormat.EXTENDED_RECORDS)
-            pending.giveUp(Unavailable.notReady());
         else if (DeclinedStep.settlesOne(pending.group) && writableFormat.getAsInt() < EntryFormat.ELAPSED_TIME)
             pending.giveUp(Unavailable.settlingNeedsUpgrade());
         else if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);

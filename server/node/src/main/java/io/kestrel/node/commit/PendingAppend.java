@@ -260,18 +260,7 @@ final class PendingAppend implements Deadlines.Watched {
         };
     }
 
-    /** Whether it uses something that entry formats before 4 cannot hold. */
-    boolean hasExtras() {
-        return group.hasExtras() || (ruleChange != null && ruleChange.rule() instanceof Rule rule && rule.sum());
-    }
 
-    /** By anything but a rule. */
-    boolean mayCloseKey() {
-        for (int member = 0; member < group.members(); member++) {
-            if (group.isAbandon(member) || group.firstLimit(member) < group.endOfLimits(member)) return true;
-        }
-        return false;
-    }
 
     private static int estimateBytes(FlatGroup group) {
         return group.length() + OVERHEAD_BYTES * group.members() + QUERY_FIELD_BYTES * group.queryFields();

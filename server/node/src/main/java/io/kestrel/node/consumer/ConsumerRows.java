@@ -38,8 +38,7 @@ import org.jspecify.annotations.Nullable;
  * c t id:8              1, while a deleted consumer's rows are being removed
  * </pre>
  *
- * A leader of format 4 reads no {@code c r} or {@code w} row, and neither
- * reads nor writes the id of a replay or what follows that in its row. From format 5, a strict consumer's parked message may be
+ * A strict consumer's parked message may be
  * {@linkplain HeldMessages deferred}, and in no page. Its tag may then be {@linkplain OwnKeys its own key}.
  */
 record ConsumerRows(long id) {
@@ -205,8 +204,7 @@ record ConsumerRows(long id) {
                 .toList();
     }
 
-    /** @param keepsDelays whether the cluster writes entry format 5 */
-    StateChanges writer(Consumer<ControlRecord> out, boolean keepsDelays, DelayClock delays) {
+    StateChanges writer(Consumer<ControlRecord> out, DelayClock delays) {
         return new StateChanges() {
             @Override
             public void progress(ConsumerProgress now) {
@@ -233,7 +231,7 @@ record ConsumerRows(long id) {
             public void page(long start, List<StateChanges.Entry> open) {
                 List<PageRow.Message> messages = new ArrayList<>(open.size());
                 for (StateChanges.Entry entry : open) {
-                    boolean hasDelay = keepsDelays && entry.dueNanos().isPresent();
+                    boolean hasDelay = entry.dueNanos().isPresent();
                     messages.add(new PageRow.Message(
                             (int) (entry.position() - start),
                             entry.failures(),

@@ -108,7 +108,7 @@ public final class Dealer {
                 // Second, so that whoever finds the progress finds the query too.
                 if (before == null)
                     new ConsumerRows(after.id())
-                            .writer(changes::add, false, delays)
+                            .writer(changes::add, delays)
                             .progress(ConsumerProgress.startingAfter(
                                     definition.after().value()));
                 return 1;
@@ -401,7 +401,6 @@ public final class Dealer {
                         host.state().applied(),
                         delays,
                         changes,
-                        () -> host.consensus().writableFormat() >= EntryFormat.EXTENDED_RECORDS,
                         this::hasNoLoneAttemptOut));
     }
 

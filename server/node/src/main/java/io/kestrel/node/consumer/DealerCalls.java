@@ -133,7 +133,7 @@ final class DealerCalls {
      * It travels as a demand for no message, with the echo in place of its bytes.
      */
     Confirmation confirm(String consumer, long worker, long echo, List<Lease> leases, Caller caller) {
-        Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, echo, 0, true, worker), 0)), caller);
+        Decoder in = link.call(endWith(leases, receiving(consumer, new Demand(0, echo, 0, worker), 0)), caller);
         long serial = in.number();
         return new Confirmation(BitSet.valueOf(in.bytes()), serial);
     }
@@ -175,7 +175,7 @@ final class DealerCalls {
                             .number(answer.serial())
                             .bytes(answer.stale().toByteArray()));
         return dealer.receive(
-                        consumer, new Demand(max, mostBytes, largestBytes, true, worker), waitNanos, deadlineNanos)
+                        consumer, new Demand(max, mostBytes, largestBytes, worker), waitNanos, deadlineNanos)
                 .thenApply(DealerCalls::encode);
     }
 

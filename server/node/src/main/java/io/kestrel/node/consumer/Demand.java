@@ -5,14 +5,13 @@ package io.kestrel.node.consumer;
  *
  * @param mostEventBytes in all. The first message may have more.
  * @param largestEventBytes of one message. The caller's node could never hold a larger one.
- * @param confirms whether that node says which messages it has handed on. One of protocol 4 does not.
  * @param worker stands for the caller's name, or is {@link RunningHandlers#NO_WORKER}
  */
-record Demand(int mostMessages, long mostEventBytes, long largestEventBytes, boolean confirms, long worker) {
-    static final Demand ANY = new Demand(1, Long.MAX_VALUE, Long.MAX_VALUE, true);
+record Demand(int mostMessages, long mostEventBytes, long largestEventBytes, long worker) {
+    static final Demand ANY = new Demand(1, Long.MAX_VALUE, Long.MAX_VALUE);
 
-    Demand(int mostMessages, long mostEventBytes, long largestEventBytes, boolean confirms) {
-        this(mostMessages, mostEventBytes, largestEventBytes, confirms, RunningHandlers.NO_WORKER);
+    Demand(int mostMessages, long mostEventBytes, long largestEventBytes) {
+        this(mostMessages, mostEventBytes, largestEventBytes, RunningHandlers.NO_WORKER);
     }
 
     boolean fits(OpenMessage message) {

@@ -46,7 +46,7 @@ final class MessageFetcher {
     ReceivedMessages receive(String consumer, long worker, int max, Duration wait, Caller call) {
         Caller caller = call.nanosLeft() > 2 * LONGEST_ATTEMPT.toNanos() ? call.forAtMost(LONGEST_ATTEMPT) : call;
         long largestBytes = caller.charge().mostGrowth() / AnswerSize.COPIES;
-        var demand = new Demand(max, Math.min(ANSWER_BYTES, largestBytes), largestBytes, true, worker);
+        var demand = new Demand(max, Math.min(ANSWER_BYTES, largestBytes), largestBytes, worker);
         while (true) {
             long askedNanos = System.nanoTime();
             long waitNanos = Math.min(Math.min(wait.toNanos(), LONGEST_WAIT.toNanos()), caller.nanosLeft() / 4);

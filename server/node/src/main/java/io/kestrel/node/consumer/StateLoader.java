@@ -60,9 +60,6 @@ final class StateLoader {
 
         boolean isParked(long position);
 
-        /** Whether every leader that can follow knows what an evicted message is. */
-        boolean mayEvict();
-
         /** Takes the dispatcher's changes for the log. It is called with the lock. */
         void record();
 
@@ -118,7 +115,7 @@ final class StateLoader {
 
     /** Returns whether it could go on at once. */
     boolean step(Store store) {
-        if (locked(dispatcher::takeUnparkedEvicted) || (stage == Stage.DONE && wantsToEvict(store))) {
+        if (locked(dispatcher::takeUnparkedEvicted) || (stage == Stage.DONE && wantsToEvict())) {
             leaveDeferralsToIndex(store);
             return true;
         }
@@ -142,18 +139,18 @@ final class StateLoader {
         evictDeferrals(store);
     }
 
-    private boolean wantsToEvict(Store store) {
-        return store.mayEvict() && locked(dispatcher::wantsToEvict);
+    private boolean wantsToEvict() {
+        return locked(dispatcher::wantsToEvict);
     }
 
     /** Whether the frontier must not wait for the deferrals to fit. */
-    private boolean hasStuckKeys(Store store) {
-        return store.mayEvict() && locked(dispatcher::hasParkedKeys);
+    private boolean hasStuckKeys() {
+        return locked(dispatcher::hasParkedKeys);
     }
 
     /** The tasks take turns, since each may leave the index stale for the next. */
     private boolean workFromIndex(Store store) {
-        if (wantsToEvict(store) || (hasStuckKeys(store) && locked(dispatcher::isClogged))) {
+        if (wantsToEvict() || (hasStuckKeys() && locked(dispatcher::isClogged))) {
             makeRoom(store);
             evictDeferrals(store);
             return true;
@@ -166,7 +163,7 @@ final class StateLoader {
     }
 
     private void makeRoom(Store store) {
-        change(wantsToEvict(store) ? dispatcher::evictParked : dispatcher::unclog);
+        change(wantsToEvict() ? dispatcher::evictParked : dispatcher::unclog);
     }
 
     private boolean restoreMessages(Store store) {
@@ -177,7 +174,7 @@ final class StateLoader {
                     .toArray();
             if (positions.length > 0) {
                 if (!locked(dispatcher::hasRoomToRestore))
-                    return (locked(dispatcher::isClogged) || wantsToEvict(store)) && unclog(store);
+                    return (locked(dispatcher::isClogged) || wantsToEvict()) && unclog(store);
                 List<MessageOutline> outlines = store.outline(positions);
                 change(() -> dispatcher.reopen(outlines));
                 continue;
@@ -231,7 +228,7 @@ final class StateLoader {
         boolean hasLostKeys = locked(freed::hasLostSome);
         if (!hasLostKeys && !hasChangedDeferrals && departures == departuresAtPass && room < 2 * roomAtPass)
             return false;
-        boolean hasStuckKeys = hasStuckKeys(store);
+        boolean hasStuckKeys = hasStuckKeys();
         Deferrals all = store.deferrals(
                 "",
                 hasStuckKeys && hasLeftDeferrals
@@ -295,7 +292,7 @@ final class StateLoader {
     }
 
     private boolean advance(Store store) {
-        if (!hasLeftDeferrals || !hasStuckKeys(store) || !locked(dispatcher::hasRoomToAdvance)) return false;
+        if (!hasLeftDeferrals || !hasStuckKeys() || !locked(dispatcher::hasRoomToAdvance)) return false;
         if (!(store.searchAfter(dispatcher.frontier()) instanceof MessageFinder.Found found)) return false;
         Set<String> deferred = keysOf(found).stream()
                 .filter(key -> store.deferredFrom(key) != 0)

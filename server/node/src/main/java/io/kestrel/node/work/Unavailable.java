@@ -33,16 +33,7 @@ public final class Unavailable {
         return new UnavailableException("the leader's disk is full", Duration.ofSeconds(1));
     }
 
-    public static UnavailableException notUpgraded() {
-        return new UnavailableException(
-                "limits, rules and abandon need every voter to be upgraded first", Duration.ofSeconds(1));
-    }
 
-    public static UnavailableException extrasNeedUpgrade() {
-        return new UnavailableException(
-                "amounts, sums, deadlines, follow-ups and receipts need every voter to be upgraded first",
-                Duration.ofSeconds(1));
-    }
 
     public static UnavailableException settlingNeedsUpgrade() {
         return new UnavailableException(

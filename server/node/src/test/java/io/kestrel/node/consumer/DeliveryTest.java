@@ -116,15 +116,6 @@ class DeliveryTest {
         assertThat(world.parked).hasSize(1);
     }
 
-    @Test
-    void whatIsDealtToANodeOfThePreviousReleaseCountsAtOnce() {
-        var world = withOneMessage(1);
-        world.dispatcher.deal(new Demand(1, 100, 100, false), true, world.nowNanos);
-
-        world.pass(30);
-
-        assertThat(world.dispatcher.progress().parked()).isOne();
-    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -153,7 +144,7 @@ class DeliveryTest {
         assertThat(Dealt.leases(world.offer(9, 100)))
                 .extracting(Lease::position)
                 .containsExactly(small);
-        assertThat(world.dispatcher.tooLargeFor(new Demand(9, 100, 100, true))).isEqualTo(large);
+        assertThat(world.dispatcher.tooLargeFor(new Demand(9, 100, 100))).isEqualTo(large);
         assertThat(Dealt.leases(world.offer(9, 900)))
                 .extracting(Lease::position)
                 .containsExactly(large);

@@ -69,7 +69,6 @@ final class DispatcherSimulation {
     /** So many other events follow each message. */
     int gap = 1;
 
-    boolean mayEvict = true;
     boolean hasSlowReads;
     /** One by one. */
     long deferralsRead;
@@ -201,11 +200,6 @@ final class DispatcherSimulation {
         }
 
         @Override
-        public boolean mayEvict() {
-            return mayEvict;
-        }
-
-        @Override
         public void record() {
             propose();
             evicted = inFlight.getLast();
@@ -258,7 +252,7 @@ final class DispatcherSimulation {
 
     List<Dealt> offer(int most, long largestBytes, long worker) {
         List<Dealt> dealt =
-                dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, true, worker), true, nowNanos);
+                dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, worker), true, nowNanos);
         for (Dealt one : dealt) {
             long position = one.positions()[0];
             assertThat(unacknowledged.contains(position))

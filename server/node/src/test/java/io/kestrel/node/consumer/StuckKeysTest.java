@@ -81,17 +81,6 @@ class StuckKeysTest {
         replayAll(world);
     }
 
-    @Test
-    void noneIsEvictedWhileThePreviousReleaseCouldLead() {
-        var world = new DispatcherSimulation(STRICT, 64 << 10);
-        world.mayEvict = false;
-        park(world, 1000);
-
-        assertThat(world.dispatcher.heapBytes()).isGreaterThanOrEqualTo(64 << 10);
-        world.mayEvict = true;
-        failAll(world);
-        assertThat(world.parked).hasSize(1000);
-    }
 
     private static void park(DispatcherSimulation world, int fans) {
         for (int i = 0; i < fans; i++) world.append(1, false, "fan:" + i);
