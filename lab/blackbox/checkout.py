@@ -208,12 +208,7 @@ class Checkout:
         load.note("outside", route=route, body=body, res={"o": "served"} if status == 200 and "error" not in answer else outcome(status, answer), **call)
 
     async def begin(self):
-        """Beside an earlier release, it waits for the upgrade to end."""
         load = self.load
-        while (await load.http[load.pick()].call("/v1/status"))[1].get("details", {}).get("entryFormat", 0) < 4:
-            if not load.running:
-                raise TimeoutError("the cluster never moved to entry format 4")
-            await asyncio.sleep(0.1)
         for name, rule in RULES.items():
             await load.enact(name, 0, rule)
         for name, settings in CONSUMERS.items():

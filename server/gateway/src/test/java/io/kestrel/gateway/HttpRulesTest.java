@@ -2,7 +2,6 @@ package io.kestrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import java.net.http.HttpRequest;
@@ -56,7 +55,6 @@ class HttpRulesTest extends GatewayTest {
                 "six-a-fan", Rule.onPrefix("six-a-fan", "fan:", 6, "SeatSold").less("SeatRefunded"), key);
         assertThat(store.ruleChanges).containsExactly(change, change);
     }
-
 
     private Answer put(String name, String rule) {
         return send(putting(name, rule));

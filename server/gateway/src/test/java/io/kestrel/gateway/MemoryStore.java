@@ -1,7 +1,6 @@
 package io.kestrel.gateway;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Amounts;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
@@ -156,7 +155,6 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     volatile @Nullable String lastKey;
-    volatile int entryFormat = EntryFormat.NEWEST;
     volatile long appliedTerm;
 
     @Override
@@ -283,7 +281,7 @@ public final class MemoryStore implements EventStore, Administration {
 
     @Override
     public PingResponse ping() {
-        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3, false, entryFormat);
+        return new PingResponse(SELF.id(), ready, leader.equals(SELF), 3, false);
     }
 
     @Override

@@ -2,8 +2,6 @@ package io.kestrel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.LogEntry;
@@ -85,7 +83,6 @@ class EntryDigestsTest {
             assertThat(problems()).singleElement().asString().contains("entry " + (index + 1));
         }
     }
-
 
     @Test
     void aPeersWordOverridesARow() throws IOException {

@@ -87,8 +87,7 @@ record StatusReport(
                 state.readiness().isReady(),
                 consensus.role() == NodeStatus.Role.LEADER,
                 consensus.term(),
-                serving.isCutOff(),
-                consensus.writableFormat());
+                serving.isCutOff());
     }
 
     private @Nullable String waitingFor(boolean ready) {

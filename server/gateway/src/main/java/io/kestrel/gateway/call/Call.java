@@ -4,7 +4,6 @@ import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.StatusFilter;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
@@ -249,7 +248,6 @@ public final class Call {
         admission.sampler().read(permit.token().name(), selections);
     }
 
-
     public @Nullable UUID history() {
         return admission.store().history();
     }
@@ -345,7 +343,6 @@ public final class Call {
         markAnswered();
         return new ConsumerCalls(new ScopedStore(admission, permit, caller), numbering(), this::requireOpen);
     }
-
 
     public Position changeRule(Administration admin, RuleChange change) {
         Limits.validate(change);

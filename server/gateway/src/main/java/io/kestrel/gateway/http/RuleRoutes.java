@@ -16,7 +16,6 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Administration;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;

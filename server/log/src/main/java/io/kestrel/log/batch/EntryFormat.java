@@ -14,11 +14,8 @@ public final class EntryFormat {
     public static final int COMPRESSED_SEGMENTS = 3;
     /** Every entry is in a hash chain, not only the batches. */
     public static final int CHAINED_ENTRIES = 4;
-    /** A batch holds its events in compressed blocks. */
+    /** A batch holds its events in compressed blocks. They may have amounts, and an append may have extras, such as a deadline. */
     public static final int COMPRESSED_BATCHES = 4;
-
-    /** Events may have amounts, rules may sum them, and an append may have extras, such as a deadline. */
-    public static final int APPEND_EXTRAS = 4;
 
     /** Control records, consumers' rows and barriers may have kinds and fields that format 4 lacks. A batch keeps that layout. */
     public static final int EXTENDED_RECORDS = 5;

@@ -262,8 +262,7 @@ final class CommitLoop implements AutoCloseable {
     private void addDelayedWork(Epoch epoch, Sequencer sequencer) {
         if (epoch.followUps.isLoaded()) epoch.delays.measureIfPossible(epoch.tip, epoch.followUps.mayHavePending());
         boolean hasFollowUps = epoch.followUps.takesPartInRound(epoch.tip);
-        if (hasFollowUps)
-            epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, consensus.writableFormat(), draft);
+        if (hasFollowUps) epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, draft);
         if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
         if (hasFollowUps || epoch.delays.wantsToLog())
             epoch.delays.endRound(sequencer.tip(), draftMillis(epoch), epoch.followUps.mayHavePending(), draft::add);

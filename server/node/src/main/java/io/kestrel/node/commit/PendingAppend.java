@@ -260,8 +260,6 @@ final class PendingAppend implements Deadlines.Watched {
         };
     }
 
-
-
     private static int estimateBytes(FlatGroup group) {
         return group.length() + OVERHEAD_BYTES * group.members() + QUERY_FIELD_BYTES * group.queryFields();
     }

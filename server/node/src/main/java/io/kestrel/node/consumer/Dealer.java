@@ -7,7 +7,6 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
 import io.kestrel.model.ConsumerDefinition;
@@ -396,12 +395,7 @@ public final class Dealer {
         return active.computeIfAbsent(
                 name,
                 _ -> new ActiveConsumer(
-                        consumer,
-                        lock,
-                        host.state().applied(),
-                        delays,
-                        changes,
-                        this::hasNoLoneAttemptOut));
+                        consumer, lock, host.state().applied(), delays, changes, this::hasNoLoneAttemptOut));
     }
 
     private boolean hasNoLoneAttemptOut() {

@@ -174,8 +174,7 @@ final class DealerCalls {
                     .thenApply(answer -> new Encoder()
                             .number(answer.serial())
                             .bytes(answer.stale().toByteArray()));
-        return dealer.receive(
-                        consumer, new Demand(max, mostBytes, largestBytes, worker), waitNanos, deadlineNanos)
+        return dealer.receive(consumer, new Demand(max, mostBytes, largestBytes, worker), waitNanos, deadlineNanos)
                 .thenApply(DealerCalls::encode);
     }
 

@@ -3,7 +3,6 @@ package io.kestrel.node.followup;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.Row;
 import io.kestrel.log.batch.ControlRecord;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.FollowUpTurn;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,8 +32,8 @@ public record DueRange(long dueMillis, long first, long last, int count, int byt
         this(dueMillis, first, last, count, bytes, 0);
     }
 
-    DueRange postponedTo(long laterMillis, int format) {
-        long postponed = format > EntryFormat.APPEND_EXTRAS ? laterMillis - firstDueMillis() : 0;
+    DueRange postponedTo(long laterMillis) {
+        long postponed = laterMillis - firstDueMillis();
         return new DueRange(laterMillis, first, last, count, bytes, postponed);
     }
 

@@ -152,7 +152,7 @@ public final class FollowUpStep {
     }
 
     /** After the round's appends. The draft must be sealed with this timestamp, and take the clock's reading. */
-    public void endRound(ChainHead tip, long timestampMillis, Sequencer sequencer, int format, BatchWriter draft) {
+    public void endRound(ChainHead tip, long timestampMillis, Sequencer sequencer, BatchWriter draft) {
         closeRange();
         long nowMillis = clock.readForRound(timestampMillis);
         for (DueRange range : scheduled)
@@ -177,7 +177,7 @@ public final class FollowUpStep {
                     }
                     // A batch of no events may get one millisecond more, and the new turn must lie beyond that.
                     case FollowUpMove.Postpone(DueRange later, long millis) ->
-                        draft.add(later.postponedTo(Math.max(later.dueMillis(), nowMillis + 1 + millis), format)
+                        draft.add(later.postponedTo(Math.max(later.dueMillis(), nowMillis + 1 + millis))
                                 .setting());
                 }
             }

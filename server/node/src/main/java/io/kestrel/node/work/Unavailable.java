@@ -33,8 +33,6 @@ public final class Unavailable {
         return new UnavailableException("the leader's disk is full", Duration.ofSeconds(1));
     }
 
-
-
     public static UnavailableException settlingNeedsUpgrade() {
         return new UnavailableException(
                 "retrying or dismissing a follow-up needs every voter to be upgraded first", Duration.ofSeconds(1));

@@ -116,7 +116,6 @@ class DeliveryTest {
         assertThat(world.parked).hasSize(1);
     }
 
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aMessageThatHasFailedAsOftenAsALoweredLimitIsParked(boolean changesLeader) {

@@ -251,8 +251,7 @@ final class DispatcherSimulation {
     }
 
     List<Dealt> offer(int most, long largestBytes, long worker) {
-        List<Dealt> dealt =
-                dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, worker), true, nowNanos);
+        List<Dealt> dealt = dispatcher.deal(new Demand(most, Long.MAX_VALUE, largestBytes, worker), true, nowNanos);
         for (Dealt one : dealt) {
             long position = one.positions()[0];
             assertThat(unacknowledged.contains(position))

@@ -81,7 +81,6 @@ class StuckKeysTest {
         replayAll(world);
     }
 
-
     private static void park(DispatcherSimulation world, int fans) {
         for (int i = 0; i < fans; i++) world.append(1, false, "fan:" + i);
         failAll(world);

@@ -2,7 +2,6 @@ package io.kestrel.node.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.disks.DiskHealth;
@@ -11,7 +10,6 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.segment.LogOptions;
@@ -25,8 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -110,18 +106,6 @@ class CutSuffixesTest {
         elect(4, "n1", "n2", "n3");
 
         assertThat(settled().state()).isEqualTo(State.LOST);
-    }
-
-    /** Expected to fail: its barrier is that of a trusted majority's leader, in a cluster whose machines rebooted in turn. */
-    @Test
-    void orIfThatLeaderRanThePreviousRelease() throws IOException {
-        cut(KEPT_INDEX);
-        var first = new Barrier(Set.of(1L, 2L, 3L), List.of("n1", "n2", "n3"), Map.of(), EntryFormat.CHAINED_ENTRIES);
-        log.append(List.of(new LogEntry(log.lastIndex() + 1, 2, LogEntry.Kind.BARRIER, first.toBytes())));
-
-        assumeTrue(
-                settled().state() == State.LOST,
-                "expected failure: under a leader of the previous release, a right disk gives way with no alarm");
     }
 
     @Test
