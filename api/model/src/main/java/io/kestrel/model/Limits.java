@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request may hold. Each {@code validate} throws an {@link InvalidRequestException} that names the field and the
@@ -23,7 +24,7 @@ public final class Limits {
     public static final int METADATA_ENTRIES = 64;
     public static final int METADATA_BYTES = 64 << 10;
     public static final int EVENTS_PER_APPEND = 10_000;
-    /** Counts the data, types, tags and metadata of the events. */
+    /** Counts the data, types, tags and metadata of the events, and the names in a follow-up's {@code unless}. */
     public static final int APPEND_BYTES = 8 << 20;
     /** A group's keys count towards {@link #APPEND_BYTES} beyond this, which is enough for 10,000 UUIDs. */
     public static final int FREE_KEY_BYTES = 512 << 10;
@@ -179,7 +180,10 @@ public final class Limits {
                 throw e.within("limits", i);
             }
         }
-        if (append.extras().followUp() != null) add(append.extras().followUp());
+        if (append.extras().followUp() != null) {
+            add(append.extras().followUp());
+            addStoredQuery(append.extras().followUp().unless());
+        }
         if (append.extras().ack() != null)
             ConsumerLimits.validate(append.extras().ack());
     }
@@ -197,6 +201,21 @@ public final class Limits {
         } catch (InvalidRequestException e) {
             throw e.within("followUp");
         }
+    }
+
+    /**
+     * Unlike other queries it goes into the log, where every node must have room for it. Earlier releases did not count it, so an
+     * import does not either.
+     */
+    private void addStoredQuery(@Nullable Query unless) {
+        if (unless == null) return;
+        for (Query.Item item : unless.items())
+            eventBytes += namesBytes("types", item.types()) + namesBytes("tags", item.tags());
+        if (eventBytes > APPEND_BYTES)
+            throw tooLarge(
+                    "followUp.unless",
+                    "and the events hold %d bytes, over the limit of %d a request; name fewer or shorter tags"
+                            .formatted(eventBytes, APPEND_BYTES));
     }
 
     private void addEvents(List<Event> list, String owner) {

@@ -3,10 +3,12 @@ package io.kestrel.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A guard that is given later adds to the earlier ones. */
@@ -53,6 +55,20 @@ class GuardsTest {
         assertThat(release.unless()).isEqualTo(Query.ofTypes("Paid").or(Query.ofTypes("Cancelled")));
         assertThat(RELEASE.unless(Query.ALL).unless(Query.ofTypes("Paid")).unless())
                 .isEqualTo(Query.ALL);
+    }
+
+    @Test
+    void anUnlessCountsTowardsTheSizeOfItsAppendButNotInAnImport() {
+        FollowUp wide = RELEASE.unless(new Query(IntStream.range(0, 1000)
+                .mapToObj(item -> new Query.Item(
+                        List.of(),
+                        IntStream.range(0, 9)
+                                .mapToObj(tag -> "%01000d".formatted(tag))
+                                .toList()))
+                .toList()));
+
+        Limits.validate(wide);
+        assertThatThrownBy(() -> Limits.validate(SALE.followedBy(wide))).hasMessageStartingWith("followUp.unless");
     }
 
     @Test

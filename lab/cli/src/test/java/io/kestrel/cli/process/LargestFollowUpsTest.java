@@ -15,6 +15,8 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -113,6 +116,41 @@ class LargestFollowUpsTest extends RealProcessTest {
         node.reconfigure(spec -> spec.plusJvmFlags("-Xmx128m"));
         node.start();
         awaitCommitted(2);
+    }
+
+    /** Earlier releases took such a one. Its copies add up to less than this heap, and did not always find free stretches in it. */
+    @Test
+    void aStoredOneIsRefusedByAHeapThatCouldHoldItOnlyInOneStretch() throws IOException {
+        var random = new Random(1);
+        String items = IntStream.range(0, 960)
+                .mapToObj(_ -> IntStream.range(0, 16)
+                        .mapToObj(_ -> "\"%01000d\"".formatted(random.nextInt(1 << 30)))
+                        .collect(Collectors.joining(",", "{\"tags\":[", "]}")))
+                .collect(Collectors.joining(","));
+        Path source = Files.writeString(dir.resolve("export"), """
+                {"followUp":{"afterMillis":1,"events":[{"type":"Released"}],"unless":{"items":[%s]}},\
+                "type":"Held","timestamp":"2024-05-17T09:30:00Z","key":"large","moreEvents":false}
+                """.formatted(items));
+        cluster = closedAfterwards(LocalCluster.prepare(
+                options(1).customise(spec -> spec.plusJvmFlags("-Xmx128m", "-XX:+ExitOnOutOfMemoryError"))));
+        LocalNode node = cluster.nodes().getFirst();
+        CommandRun.of("import", source.toString(), "--data", node.dataDir().toString())
+                .succeeded();
+        node.start();
+        await("it to listen", () -> node.status().isPresent());
+        cluster.found();
+
+        await(
+                "a warning",
+                () -> String.valueOf(node.awaitReady().details().get("warnings"))
+                        .contains("it needs 177 MiB"));
+        Append underItsKey = holdOf("s", 1, AT_ONCE).withKey("large");
+        assertThat(at(node).tryPatiently(underItsKey).toString()).contains("no room for that follow-up");
+
+        node.stop();
+        node.reconfigure(spec -> spec.plusJvmFlags("-Xmx200m"));
+        node.start();
+        awaitCommitted(1);
     }
 
     @Test

@@ -30,6 +30,12 @@ public final class HeapLimits {
     /** A batch that goes to a backup is held twice. Even the smallest heap has room for any that can still be committed. */
     public static final long LARGEST_EXPORT_BYTES = BYTES / 4;
 
+    /**
+     * Firing one takes three arrays of its size: its batch, that batch unpacked, and its append. Its events are then copied as an
+     * append's are. Each array needs one free stretch, and a collection may leave several, so what adds up to the free heap need not fit.
+     */
+    private static final int HEAP_FOR_A_FOLLOW_UP = 12;
+
     /** For the progress of appends that ran out of time. It outlives their charges. */
     public static final long UNFINISHED_CHECKS_BYTES = BYTES / 64;
 
@@ -45,6 +51,22 @@ public final class HeapLimits {
 
     public static boolean hasRoomFor(long requestBytes) {
         return requestBytes <= LARGEST_REQUEST_BYTES;
+    }
+
+    /** No node copies or decodes a stored one without asking this. It is true of any that the same node would accept. */
+    public static boolean hasRoomForFollowUp(int bytes) {
+        return (long) HEAP_FOR_A_FOLLOW_UP * bytes <= BYTES;
+    }
+
+    public static long heapMibForFollowUp(int bytes) {
+        return Math.ceilDiv((long) HEAP_FOR_A_FOLLOW_UP * bytes, 1 << 20);
+    }
+
+    public static UnavailableException tooSmallForFollowUp() {
+        return new UnavailableException(
+                "a node with %d MiB of heap has no room for that follow-up; ask a larger node, or raise this one's -Xmx"
+                        .formatted(BYTES >> 20),
+                Duration.ofSeconds(1));
     }
 
     public static UnavailableException tooManyTags() {

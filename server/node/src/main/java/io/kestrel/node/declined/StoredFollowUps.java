@@ -7,13 +7,12 @@ import io.kestrel.log.batch.FollowUpTurn;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Query;
-import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads follow-ups from the log for one call, which is charged for the largest of them. For one thread. */
 final class StoredFollowUps {
-    /** A batch is read in one piece. */
-    private static final long LARGEST_BATCH_BYTES = Runtime.getRuntime().maxMemory() / 6;
+    /** A batch is read in one piece, as for a backup. */
+    private static final long LARGEST_BATCH_BYTES = HeapLimits.LARGEST_EXPORT_BYTES;
 
     /** It refers to its batch, and so must not be kept. */
     final class Stored {
@@ -54,7 +53,7 @@ final class StoredFollowUps {
         boolean fits() {
             long moreBytes = Charge.ofRequest(length, Math.min(length / 3, FollowUp.MOST_TAGS)) - chargedBytes;
             if (moreBytes <= 0) return true;
-            if (!charge.couldGrow(moreBytes)) return false;
+            if (!HeapLimits.hasRoomForFollowUp(length) || !charge.couldGrow(moreBytes)) return false;
             if (!charge.tryGrow(moreBytes)) throw Unavailable.overloaded();
             chargedBytes += moreBytes;
             return true;
@@ -108,10 +107,7 @@ final class StoredFollowUps {
         visit(position, position, stored -> {
             if (stored.fits()) made.add(read.apply(stored));
         });
-        if (made.isEmpty())
-            throw new UnavailableException(
-                    "the follow-up is too large for this node's heap; ask a larger node, or raise this one's -Xmx",
-                    Duration.ofSeconds(1));
+        if (made.isEmpty()) throw HeapLimits.tooSmallForFollowUp();
         return made.getFirst();
     }
 

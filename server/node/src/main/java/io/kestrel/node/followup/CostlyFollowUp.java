@@ -18,15 +18,6 @@ final class CostlyFollowUp {
     /** It goes on from there at its next turn. */
     private static final Duration LONGEST_ATTEMPT = Duration.ofHours(1);
 
-    /** What a node that has little else to do can spare. */
-    private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8 * 5;
-
-    /** First in its batch and as an append, and later as an append and decoded. */
-    private static final int COPIES = 2;
-
-    /** Beyond those, on their way to the log and the followers. */
-    private static final int COPIES_OF_EVENTS = 4;
-
     /** A follow-up's tags and the names of its query, at three bytes each or more. */
     private static final int MOST_FIELDS = 40_000;
 
@@ -35,7 +26,6 @@ final class CostlyFollowUp {
      * AT_WORK    -> READY       its findings are confirmed
      * AT_WORK    -> UNFINISHED  it lost its place in the queue, or was outrun
      * AT_WORK    -> FAILED      it found no room, or the index was closed. It starts anew.
-     * AT_WORK    -> TOO_LARGE   for this heap
      * READY      -> UNFINISHED  it is offered. If it has another turn, the serial step has sent it back.
      * UNFINISHED -> AT_WORK
      * </pre>
@@ -44,13 +34,11 @@ final class CostlyFollowUp {
         AT_WORK,
         READY,
         UNFINISHED,
-        FAILED,
-        TOO_LARGE
+        FAILED
     }
 
     private final FollowUpTools tools;
     private final FollowUpStep step;
-    private final int bytes;
     private final Supplier<DueFollowUp> read;
     private final Charge charge;
     private final ChargedGrant grant;
@@ -59,10 +47,9 @@ final class CostlyFollowUp {
     private @Nullable DueFollowUp followUp;
     private @Nullable Findings findings;
 
-    CostlyFollowUp(FollowUpTools tools, FollowUpStep step, int bytes, Supplier<DueFollowUp> read, Charge charge) {
+    CostlyFollowUp(FollowUpTools tools, FollowUpStep step, Supplier<DueFollowUp> read, Charge charge) {
         this.tools = tools;
         this.step = step;
-        this.bytes = bytes;
         this.read = read;
         this.charge = charge;
         this.grant = new ChargedGrant(charge);
@@ -93,9 +80,7 @@ final class CostlyFollowUp {
     }
 
     private CompletableFuture<Stage> resolve(Caller caller) {
-        if (followUp == null && fitsHeap(0)) followUp = read.get();
-        if (followUp == null || !fitsHeap(followUp.append.eventsLength(0)))
-            return CompletableFuture.completedFuture(Stage.TOO_LARGE);
+        if (followUp == null) followUp = read.get();
         if (findings == null) findings = new Findings(followUp.append, _ -> {}, grant);
         step.waitlist.remove(findings);
         IndexView view = tools.state().indexed().view();
@@ -103,10 +88,6 @@ final class CostlyFollowUp {
         return tools.crossCheck()
                 .confirm(findings, step.waitlist, caller, null)
                 .thenApply(mayBeJudged -> mayBeJudged ? Stage.READY : Stage.UNFINISHED);
-    }
-
-    private boolean fitsHeap(long eventsBytes) {
-        return (long) COPIES * bytes + COPIES_OF_EVENTS * eventsBytes <= MOST_HEAP_BYTES;
     }
 
     FollowUpMove offer(Runnable onEnded) {

@@ -2,12 +2,12 @@ package io.kestrel.node.followup;
 
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.api.HeapLimits;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The follow-ups of one epoch that are large or take long. Each is a {@link CostlyFollowUp}, and is postponed until that is ready, so
@@ -35,7 +35,7 @@ final class CostlyFollowUps {
     private final MemoryAccount.Group modest;
 
     private final Map<Long, CostlyFollowUp> byPosition = new HashMap<>();
-    private final Set<Long> tooLarge = new LinkedHashSet<>();
+    private @Nullable DueRange largestRefused;
     private long lastSpacedMillis;
 
     CostlyFollowUps(FollowUpTools tools, FollowUpStep step) {
@@ -61,12 +61,9 @@ final class CostlyFollowUps {
                 }
                 case UNFINISHED -> held.work();
                 case FAILED -> drop(position);
-                case TOO_LARGE -> {
-                    drop(position);
-                    tooLarge.add(position);
-                }
             }
-        } else if (tooLarge.contains(position)) {
+        } else if (!HeapLimits.hasRoomForFollowUp(ofOne.bytes())) {
+            if (largestRefused == null || largestRefused.bytes() < ofOne.bytes()) largestRefused = ofOne;
             millis = TOO_LARGE_MILLIS;
         } else if (!tryToBegin(ofOne, read)) {
             lastSpacedMillis = Math.max(lastSpacedMillis + SPACING_MILLIS, logMillis + LOOK_AGAIN_MILLIS);
@@ -82,7 +79,7 @@ final class CostlyFollowUps {
         // One that a larger leader accepted may need more than any request gets. It then takes the overdraft.
         Charge charge = group.newShare().tryCharge(Math.min(accountBytes, CostlyFollowUp.bytesToCharge(ofOne.bytes())));
         if (charge == null) return false;
-        var begun = new CostlyFollowUp(tools, step, ofOne.bytes(), read, charge);
+        var begun = new CostlyFollowUp(tools, step, read, charge);
         byPosition.put(ofOne.last(), begun);
         begun.work();
         return true;
@@ -93,16 +90,14 @@ final class CostlyFollowUps {
     }
 
     synchronized boolean hasOneTooLarge() {
-        return !tooLarge.isEmpty();
+        return largestRefused != null;
     }
 
     synchronized List<String> warnings() {
-        return tooLarge.stream()
-                .limit(1)
-                .map(position ->
-                        "The follow-up of position " + position + " is due, and too large for this leader's heap."
-                                + " The voters take turns to try it. If this lasts, raise the -Xmx of one.")
-                .toList();
+        if (largestRefused == null) return List.of();
+        return List.of(("The follow-up of position %d is due, and too large for this leader's heap: it needs %d MiB."
+                        + " The voters take turns to try it. If this lasts, raise the -Xmx of one.")
+                .formatted(largestRefused.last(), HeapLimits.heapMibForFollowUp(largestRefused.bytes())));
     }
 
     synchronized void abandon() {

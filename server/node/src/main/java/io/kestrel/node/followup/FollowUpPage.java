@@ -10,6 +10,7 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.RequestSize;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
@@ -71,8 +72,8 @@ final class FollowUpPage {
                 ranges.stream().sorted(Comparator.comparingLong(DueRange::last)).toList()) {
             if (range.count() == 1 && (range.isOneLargeFollowUp() || costly.holds(range.last()))) {
                 AppliedLog applied = tools.state().applied();
-                FollowUpMove move =
-                        !step.clock.mayPostpone(range.last()) || costly.holds(range.last()) ? null : awaitAlone(range);
+                boolean mayWait = step.clock.mayPostpone(range.last()) && !costly.holds(range.last());
+                FollowUpMove move = mayWait && HeapLimits.hasRoomForFollowUp(range.bytes()) ? awaitAlone(range) : null;
                 if (move == null) move = costly.moveOf(range, () -> readAlone(range, applied), logMillis);
                 begun.put(range, decided(move));
                 continue;
@@ -128,7 +129,8 @@ final class FollowUpPage {
         return new FollowUpMove.Postpone(range, AWAIT_REPAIR_MILLIS);
     }
 
-    private static DueFollowUp readAlone(DueRange ofOne, AppliedLog applied) {
+    /** One at a time on any heap, since each is charged for itself, and not for the rest of its batch. */
+    private static synchronized DueFollowUp readAlone(DueRange ofOne, AppliedLog applied) {
         return LargeEntryLock.holding(() -> {
             Batch batch = applied.batchAt(ofOne.last());
             return DueFollowUp.allIn(ofOne, batch, ElapsedTime.in(batch)).getFirst();

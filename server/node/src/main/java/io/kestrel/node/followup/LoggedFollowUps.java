@@ -4,6 +4,7 @@ import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.model.FollowUp;
+import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.protocol.FromWire;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -49,6 +50,12 @@ public final class LoggedFollowUps {
         ofBatch.clear();
         batch.forEachPart(
                 AppendPart.FOLLOW_UP,
-                (_, position, bytes, at, length) -> ofBatch.put(position, () -> FromWire.followUp(bytes, at, length)));
+                (_, position, bytes, at, length) -> ofBatch.put(position, () -> decode(bytes, at, length)));
+    }
+
+    /** The request that it is compared with may be tiny, and has paid for no more than itself. */
+    private static FollowUp decode(byte[] bytes, int at, int length) {
+        if (!HeapLimits.hasRoomForFollowUp(length)) throw HeapLimits.tooSmallForFollowUp();
+        return FromWire.followUp(bytes, at, length);
     }
 }
