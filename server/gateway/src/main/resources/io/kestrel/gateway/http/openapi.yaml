@@ -408,10 +408,68 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Unparked"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/declined-follow-ups:
+    get:
+      operationId: listDeclinedFollowUps
+      summary: One page of the follow-ups that a rule has declined, and that have been neither retried nor dismissed
+      parameters: [{name: after, in: query, description: "The `cursor` of the previous page's last.", schema: {$ref: "#/components/schemas/Position"}}]
+      responses:
+        "200":
+          description: Only an empty page shows the end.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [followUps, unsettled, unlisted]
+                properties:
+                  followUps:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        position: {$ref: "#/components/schemas/Position"}
+                        cursor: {$ref: "#/components/schemas/Position"}
+                        due: {type: string, format: date-time}
+                        reason: {type: string}
+                        types: {type: array, description: The first 20., items: {type: string}}
+                        tags: {type: array, description: The first 20., items: {type: string}}
+                  unsettled: {type: integer, format: int64, description: How many there are in all.}
+                  unlisted: {type: integer, format: int64, description: "Those that an earlier release declined, and the leader has yet to find."}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/declined-follow-ups/retry:
+    post:
+      operationId: retryFollowUp
+      summary: Judge a declined follow-up anew. It commits at most once.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [position]
+              properties:
+                position: {$ref: "#/components/schemas/Position"}
+                force: {type: boolean, description: Commit it although later events carry its tags.}
+      responses:
+        "200": {$ref: "#/components/responses/Settlement"}
+        "409": {$ref: "#/components/responses/Settlement"}
+        "412": {$ref: "#/components/responses/Settlement"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/declined-follow-ups/dismiss:
+    post:
+      operationId: dismissFollowUp
+      summary: Give a declined follow-up up for good
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [position], properties: {position: {$ref: "#/components/schemas/Position"}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Settlement"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/admin/check-rule:
     post:
       operationId: checkRule
-      summary: One page of the tags whose history already breaks a rule, which need not be in force
+      summary: One page of the tags whose history already breaks a rule, and then of the pending follow-ups that it would decline
       parameters: [{name: after, in: query, description: "The previous page's `resumeAfter`.", schema: {type: string}}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses:
@@ -421,8 +479,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [violations, checked, head]
+                required: [violations, followUps, checked, head]
                 properties:
+                  followUps:
+                    type: array
+                    items: {type: object, properties: {position: {$ref: "#/components/schemas/Position"}, cursor: {$ref: "#/components/schemas/Position"}, reason: {type: string}}}
                   violations:
                     type: array
                     items:
@@ -637,6 +698,27 @@ components:
     Unparked:
       description: How many parked messages that concerns.
       content: {application/json: {schema: {type: object, properties: {messages: {type: integer, format: int64}}}}}
+    Settlement:
+      description: 409 if it is `overtaken`, 412 if it is `declined` again, and otherwise 200.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              outcome: {type: string, enum: [committed, dropped, dismissed, declined, overtaken]}
+              duplicate: {type: boolean, description: An earlier call had settled it.}
+              explanation: {type: string}
+              later:
+                type: array
+                description: Up to 20 of its tags that later events carry, the rarest first.
+                items:
+                  type: object
+                  properties:
+                    tag: {type: string}
+                    count: {type: integer, format: int64}
+                    latest:
+                      type: array
+                      items: {type: object, properties: {position: {$ref: "#/components/schemas/Position"}, cursor: {$ref: "#/components/schemas/Position"}, type: {type: string}}}
     RuleChangeUnknown:
       description: It may or may not take effect. Send the same request with the returned key as its Idempotency-Key.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
@@ -749,6 +831,7 @@ components:
         returned: {type: array, description: Event types., items: {$ref: "#/components/schemas/Name"}}
         atMost: {type: integer, format: int64, minimum: 0, description: Only a rule that sums may leave it out.}
         sum: {type: boolean, description: Sums amounts in place of counting events.}
+        force: {type: boolean, writeOnly: true, description: Sets it although it would decline pending follow-ups.}
     Declined:
       description: Has one of `limit`, `rule`, `notAfter`, `abandoned` and `staleReceipt`.
       type: object
