@@ -25,9 +25,14 @@ async def compiled(r, sources, libraries=()):
     return [jdk("java"), *SMALL_JVM, "-cp", path]
 
 
-def launch(r, name, command, *more, seeds=None):
+async def address_list(r) -> str:
+    history = (await r.voters[0].status())["history"]
+    return history + "@" + ",".join(f"127.0.0.1:{n.grpc}" for n in r.voters)
+
+
+def launch(r, name, command, *more, seeds):
     with open(f"{r.dir}/{name}.jsonl", "a") as out, open(f"{r.dir}/{name}.err", "a") as errors:
-        r.helpers.append(subprocess.Popen([*PLAIN, *command, seeds or ",".join(f"127.0.0.1:{n.grpc}" for n in r.voters), *more], stdout=out, stderr=errors,
+        r.helpers.append(subprocess.Popen([*PLAIN, *command, seeds, *more], stdout=out, stderr=errors,
                                           env={**os.environ, "PYTHONPATH": f"{SOURCES}/clients/python/src", "PYTHONDONTWRITEBYTECODE": "1"}))
     return r.helpers[-1]
 
@@ -66,7 +71,7 @@ def judge_sales(r, records, log):
 async def Y1(r, seeds=None):
     """Each client decides, appends, reads and subscribes, with short timeouts, while every fault strikes the leader."""
     java = await compiled(r, [f"{HERE}/programs/Seller.java"])
-    start = functools.partial(launch, r, seeds=seeds)
+    start = functools.partial(launch, r, seeds=seeds or await address_list(r))
     sellers = {"java": start("java", [*java, "Seller"]), "python": start("python", [sys.executable, f"{HERE}/programs/seller.py"]),
                "typescript": start("typescript", ["node", f"{HERE}/programs/seller.mjs"], f"{SOURCES}/clients/typescript/dist/index.js")}
     await sleep(10)
@@ -120,7 +125,8 @@ async def Y2(r):
     control = lambda *words: postgres("pg_ctl", "-D", folder, "-l", f"{folder}/out", "-o", f"-k {folder}", *words)
     java = await compiled(r, [f"{HERE}/programs/Viewer.java", *glob.glob(f"{SOURCES}/integrations/views/src/main/java/io/kestrel/views/*.java")],
                           ["org/postgresql/postgresql", "com/zaxxer/HikariCP", "org/jspecify/jspecify"])
-    start = lambda i: launch(r, f"view{i}", [*java, "Viewer"], "jdbc:postgresql://127.0.0.1/postgres?user=postgres&socketTimeout=10")
+    seeds = await address_list(r)
+    start = lambda i: launch(r, f"view{i}", [*java, "Viewer"], "jdbc:postgresql://127.0.0.1/postgres?user=postgres&socketTimeout=10", seeds=seeds)
     shutil.chown(folder, "postgres")
     try:
         await postgres("initdb", "-A", "trust", folder), await control("start")

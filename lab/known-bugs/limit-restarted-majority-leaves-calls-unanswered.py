@@ -13,5 +13,6 @@ def restart():
         node.start()
 
 
-facts = run_java(__file__, ",".join(node.grpc for node in nodes), steps=[("loaded", restart)])
+addresses = nodes[0].status()["history"] + "@" + ",".join(node.grpc for node in nodes)
+facts = run_java(__file__, addresses, steps=[("loaded", restart)])
 expect(facts["with no final answer"] == "0", f"{facts['with no final answer']} calls got no final answer")

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.SequencedSet;
 
 /**
- * The gRPC addresses at which this node has seen its cluster. A replica that hangs drops out of the members, and a client must tell it
- * from the paused voter of another cluster. See {@link io.kestrel.model.Unheard}.
+ * The gRPC addresses at which this node has seen its cluster. Only clients of e82adefd read them: given a list with no
+ * id, they would otherwise take a hung replica for another cluster's voter, and refuse a healthy cluster. Delete this with that release.
  */
 final class KnownAddresses {
     private static final int MOST = 128;
