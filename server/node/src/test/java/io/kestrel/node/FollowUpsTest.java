@@ -36,7 +36,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,8 +56,8 @@ class FollowUpsTest {
     private WholeNodes nodes;
 
     @BeforeEach
-    void found() {
-        nodes = new WholeNodes(directory);
+    void found(TestInfo test) {
+        nodes = new WholeNodes(directory, test);
         nodes.found();
     }
 
@@ -225,6 +227,7 @@ class FollowUpsTest {
     /** The log's time stands still meanwhile, and then leaps. */
     @ParameterizedTest
     @ValueSource(strings = {"never", "before the hold", "around the correction"})
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void undoingAStepBackReleasesNoHoldEarly(String restarts) {
         Duration time = Duration.ofSeconds(5);
         stepBackFor(time.plusSeconds(1));
@@ -241,11 +244,12 @@ class FollowUpsTest {
         if (restarts.equals("around the correction")) WholeNodes.VOTERS.forEach(nodes::start);
 
         awaitTotals(0, 1, 0, 0);
-        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time);
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
     }
 
     /** Only n1 can know of it, since n2 has lost its note. */
     @Test
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void alsoBeforeARestartedVoterHasHeardTheOthers() throws IOException {
         Duration time = Duration.ofSeconds(8);
         stepBackFor(time.plusSeconds(1));
@@ -264,7 +268,7 @@ class FollowUpsTest {
         nodes.start("n3");
 
         awaitTotals(0, 1, 0, 0);
-        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time);
+        assertThat(Duration.ofNanos(System.nanoTime() - heldNanos)).isGreaterThan(time.minusSeconds(1));
     }
 
     private void stepBackFor(Duration time) {

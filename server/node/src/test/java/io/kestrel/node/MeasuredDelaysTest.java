@@ -3,7 +3,6 @@ package io.kestrel.node;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.consensus.peer.Versions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -49,12 +48,10 @@ class MeasuredDelaysTest {
     Path directory;
 
     private WholeNodes nodes;
-    private volatile int format = EntryFormat.ELAPSED_TIME;
 
     @BeforeEach
     void prepare() {
-        nodes = new WholeNodes(
-                directory, config -> config.withPeer(config.peer().withVersions(Versions.CURRENT.readingUpTo(format))));
+        nodes = new WholeNodes(directory);
     }
 
     @AfterEach
@@ -100,17 +97,17 @@ class MeasuredDelaysTest {
     @ParameterizedTest
     @ValueSource(ints = {EntryFormat.EXTENDED_RECORDS, EntryFormat.ELAPSED_TIME})
     void afterARestoreAHoldHasTheTimeThatItHadLeft(int formatOfBackup) throws IOException {
-        format = formatOfBackup;
+        nodes.format = formatOfBackup;
         nodes.found();
         hold("A1", HOLD);
-        if (format == EntryFormat.ELAPSED_TIME) letPassOnTheIdleLog(HOLD.dividedBy(2));
+        if (formatOfBackup == EntryFormat.ELAPSED_TIME) letPassOnTheIdleLog(HOLD.dividedBy(2));
         else moveTheLogsTime(HOLD.dividedBy(2));
         List<Batch> backup = new ArrayList<>();
         var batches = new AppliedBatches(nodes.node(nodes.leader()).state().applied(), ChainHead.EMPTY);
         while (batches.next() instanceof Batch batch) backup.add(batch);
         WholeNodes.VOTERS.forEach(nodes::stop);
 
-        format = EntryFormat.ELAPSED_TIME;
+        nodes.format = EntryFormat.ELAPSED_TIME;
         setClocks(Duration.ofDays(3));
         nodes.restoreAll(backup);
 
@@ -120,7 +117,7 @@ class MeasuredDelaysTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aHoldKeepsWhatItHasLeftWhenTheFormatMoves(boolean followsAnOutage) {
-        format = EntryFormat.EXTENDED_RECORDS;
+        nodes.format = EntryFormat.EXTENDED_RECORDS;
         nodes.found();
         hold("A1", HOLD);
         moveTheLogsTime(HOLD.dividedBy(2));
@@ -134,7 +131,7 @@ class MeasuredDelaysTest {
         assertThat(hasEnded("A1")).isFalse();
         assertThat(loggedMillis(nodes.leader())).isZero();
 
-        format = EntryFormat.ELAPSED_TIME;
+        nodes.format = EntryFormat.ELAPSED_TIME;
         for (String id : WholeNodes.VOTERS) {
             nodes.stop(id);
             nodes.start(id);

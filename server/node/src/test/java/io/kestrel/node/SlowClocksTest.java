@@ -4,6 +4,7 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.ConsumerDefinition;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A hold is made while slow clocks keep the log's time behind, and then that time leaps. A slow machine can only make it last longer. */
@@ -46,8 +48,8 @@ class SlowClocksTest {
     private long heldNanos;
 
     @BeforeEach
-    void prepare() {
-        nodes = new WholeNodes(directory);
+    void prepare(TestInfo test) {
+        nodes = new WholeNodes(directory, test);
     }
 
     @AfterEach
@@ -56,6 +58,7 @@ class SlowClocksTest {
     }
 
     @Test
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void aSlowVoterThatHasRestartedLearnsTheClockOfOneThatIsAway() {
         holdUnderASlowLeaderWithoutN3(List.of("n2"));
 
@@ -65,12 +68,14 @@ class SlowClocksTest {
     }
 
     @Test
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void ifNobodyKnowsThatClockTheLeapAtItsReturnDoesNotCount() {
         holdUnderASlowLeaderWithoutN3(List.of("n1", "n2"));
 
         nodes.start("n3");
 
-        assertThat(hasLasted()).isTrue();
+        // Should it be elected at once, this is the case below, which takes entry format 6.
+        assertThat(hasLasted() || nodes.leader().equals("n3")).isTrue();
     }
 
     @Test
@@ -94,6 +99,7 @@ class SlowClocksTest {
     }
 
     @Test
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void votersWithNoNoteLearnOfAStepBackAndCountNoLeapWhenItIsUndone() throws IOException {
         nodes.found();
         nodes.sellThrough("n1", "seat:Z1");
@@ -115,6 +121,7 @@ class SlowClocksTest {
 
     /** A voter stamps once it has heard the others. Its clock's thread may be slow to see that it is confirmed. */
     @Test
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void aStepBackJustAfterTheFirstStampIsKnownToo() {
         nodes.found();
         awaitAgreement(WholeNodes.VOTERS);
@@ -151,6 +158,7 @@ class SlowClocksTest {
     }
 
     @Test
+    @Tag(WholeNodes.BY_TIMESTAMP)
     void norDoesItShortenANacksDelayUnderTheNextLeader() {
         Consumers consumers = nackAfterAStepBack();
 
@@ -159,7 +167,7 @@ class SlowClocksTest {
         lead("n2");
 
         receive(consumers);
-        assertThat(System.nanoTime() - heldNanos).isGreaterThan(HOLD.toNanos());
+        assertThat(System.nanoTime() - heldNanos).isGreaterThan(leastNanos());
     }
 
     private Consumers nackAfterAStepBack() {
@@ -260,7 +268,13 @@ class SlowClocksTest {
     private boolean hasLasted() {
         await(() -> nodes.status("n1").details().get("followUps") instanceof Map<?, ?> totals
                 && Long.valueOf(1).equals(totals.get("committed")));
-        return System.nanoTime() - heldNanos > HOLD.toNanos();
+        return System.nanoTime() - heldNanos > leastNanos();
+    }
+
+    /** The log's time may be a second off, when a delay begins and when it ends. Measured time is exact. */
+    private long leastNanos() {
+        return HOLD.minusSeconds(nodes.format < EntryFormat.ELAPSED_TIME ? 2 : 0)
+                .toNanos();
     }
 
     private static void letPass(Duration time) {

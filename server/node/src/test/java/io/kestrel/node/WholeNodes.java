@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Event;
@@ -35,12 +37,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.TestInfo;
 
 /** Three voters and perhaps a read replica, whole and with real consensus, in this process. */
 final class WholeNodes implements AutoCloseable {
     static final List<String> VOTERS = List.of("n1", "n2", "n3");
 
+    /** The tag of tests for {@code delay.previous}, which hold their cluster at entry format 5. They go with that package. */
+    static final String BY_TIMESTAMP = "by-timestamp";
+
     final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+
+    /** The newest entry format that a node reads, from its next start. */
+    volatile int format = EntryFormat.NEWEST;
+
     private final AtomicLong skippedNanos = new AtomicLong();
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
@@ -60,6 +70,12 @@ final class WholeNodes implements AutoCloseable {
         this.directory = directory;
         this.customise = customise;
         VOTERS.forEach(this::moveToNewMachine);
+    }
+
+    /** Heeds {@link #BY_TIMESTAMP}. */
+    WholeNodes(Path directory, TestInfo test) {
+        this(directory);
+        if (test.getTags().contains(BY_TIMESTAMP)) format = EntryFormat.EXTENDED_RECORDS;
     }
 
     void found() {
@@ -192,7 +208,8 @@ final class WholeNodes implements AutoCloseable {
 
     private NodeConfig config(String id, String address, boolean votes, Path folder, Map<String, String> voters) {
         return customise.apply(NodeConfig.of(
-                        PeerOptions.of("test", new Member(id, address, "", "", votes), address),
+                        PeerOptions.of("test", new Member(id, address, "", "", votes), address)
+                                .withVersions(Versions.CURRENT.readingUpTo(format)),
                         ConsensusOptions.of(folder, Map.copyOf(voters)))
                 .withSize(NodeSize.tiny())
                 .withClock(() -> Instant.now().plus(clockErrors.getOrDefault(id, Duration.ZERO)))
