@@ -9,6 +9,7 @@ from test_histories import SALE, Played, is_stopped, node
 
 import kestrel_client as k
 from kestrel_client._cursors import Cursors
+from kestrel_client._proto import store_pb2 as pb
 from kestrel_client._proto.admin_pb2 import Ancestor, NodeStatus
 from kestrel_client._steps import Call, Step, Subscribe
 
@@ -29,8 +30,11 @@ class Recording(Played):
     def __init__(self, status: NodeStatus, **options: Any) -> None:
         super().__init__("a:1", {"a:1": status}, **options)
         self.sent: Any = None
+        self.key = pb.KeyLookup()
 
     def _perform(self, step: Step) -> object:
+        if isinstance(step, Call) and step.method.endswith("LookUp"):
+            return self.key.SerializeToString()
         if isinstance(step, Subscribe) or (isinstance(step, Call) and "Store" in step.method):
             self.sent = step.request
         return super()._perform(step)
@@ -81,6 +85,12 @@ def test_every_plain_number_is_a_cursor(given: str | None) -> None:
     is_stopped(lambda: client.consumers.replay("mail", 3))
     is_stopped(lambda: client.consumers.discard("mail", 3))
     assert client.sell(3, history=SECOND) == client.sell(BASE + 1, history=SECOND) == 3
+
+
+def test_a_resend_is_answered_by_its_key_though_its_cursor_is_refused() -> None:
+    client = Recording(node(SECOND, left(FIRST, 2)))
+    client.key.committed.last = 4
+    assert client.sell(3, key="used") == 0
 
 
 def test_a_position_that_was_handed_out_keeps_its_history_in_any_client() -> None:

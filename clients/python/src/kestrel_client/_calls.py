@@ -40,8 +40,9 @@ def settle(
                 break
             lineage = cluster.pin.admit_call()
             if isinstance(request, pb.Append):
-                for sent, clause in zip(request.condition, given, strict=False):
-                    sent.after = lineage.position_of("after", clause.after or 0, named)
+                positions = yield from _positions_in(cluster, lineage, request.key, given, named, budget)
+                for sent, position in zip(request.condition, positions, strict=False):
+                    sent.after = position
             return (yield from _attempt(cluster, address, method, request, budget, lineage))
         except Setback as setback:
             in_doubt |= address is not None and not setback.refused
@@ -62,6 +63,28 @@ def settle(
     if cluster.closed:
         reason = "the client is closed"
     raise Unknown(request.key, reason) if in_doubt else Refused(reason)
+
+
+def _positions_in(
+    cluster: Cluster, lineage: Lineage, key: str, given: Sequence[Clause], named: str | None, budget: Budget
+) -> Steps[list[int]]:
+    """One with a lost position may be a resend that the fork has kept. Its key then decides the answer."""
+    try:
+        return [lineage.position_of("after", clause.after or 0, named) for clause in given]
+    except Invalid as lost:
+        try:
+            found = yield from _ask(
+                cluster, "Store/LookUp", pb.LookUp(key=key), pb.KeyLookup, budget, cluster.pin.admit_call
+            )
+        except Refused as refused:
+            raise Setback(f"its key could not be looked up, and {lost}", refused=True) from refused
+        except Invalid:
+            raise lost from None
+        if cluster.pin.history != lineage.history:
+            raise Setback("the cluster has begun a new history", refused=True) from None
+        if found.HasField("committed") or found.HasField("declined"):
+            return [0] * len(given)
+        raise
 
 
 def _attempt(

@@ -107,7 +107,7 @@ public final class Admin {
                 AdminWire.RemoveVoterRequest.newBuilder().setId(id).build());
     }
 
-    /** Accepts a large step forward of the voters' clocks. Every follow-up that it passes falls due. */
+    /** Accepts a large step forward of the voters' clocks. Timestamps and deadlines then follow it. */
     public void confirmClock() {
         ask(AdminGrpc.getConfirmClockMethod(), AdminWire.ConfirmClockRequest.getDefaultInstance());
     }

@@ -51,6 +51,10 @@ final class AppendCall extends Call<List<AppendResult>> {
     /** Until it ends, if it keeps an order. */
     TagOrder.@Nullable Place place;
 
+    /** The history in which its first key is known to be used. Its positions do not bear on its answer there. */
+    @Nullable
+    UUID keyIsUsedIn;
+
     private final Group given;
 
     /** With positions of the client's history. */
@@ -137,7 +141,12 @@ final class AppendCall extends Call<List<AppendResult>> {
 
     @Override
     void convertPositions(Lineage lineage) {
-        request = GivenPositions.in(lineage, given);
+        boolean cannotCommit = keyIsUsedIn != null && keyIsUsedIn.equals(lineage.history);
+        request = cannotCommit ? GivenPositions.without(given) : GivenPositions.in(lineage, given);
+    }
+
+    String firstKey() {
+        return given.members().get(0).key();
     }
 
     @Override

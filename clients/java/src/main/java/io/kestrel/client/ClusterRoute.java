@@ -2,15 +2,20 @@ package io.kestrel.client;
 
 import com.google.common.collect.MapMaker;
 import io.kestrel.client.decision.Decider;
+import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.KeyLookup;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.Wire;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -117,9 +122,14 @@ final class ClusterRoute extends Route {
         }
         Invalid objection = call.internal ? null : pin.objectionToCalls();
         if (objection == null) objection = pin.objectionUnlessIn(call.onlyIn);
-        if (objection == null) objection = call.convertPositions();
         if (objection != null) {
             turnAway(call, objection);
+            return;
+        }
+        Invalid lost = call.convertPositions();
+        if (lost != null) {
+            if (call instanceof AppendCall append) turnAwayUnlessItsKeyIsUsed(append, lost);
+            else turnAway(call, lost);
             return;
         }
         if (call instanceof AppendCall append && append.place != null && append.place.isTooLateToLead()) {
@@ -137,6 +147,22 @@ final class ClusterRoute extends Route {
             if (call.attempts == 0) call.setBack("no node can be reached");
             retry(call);
         }
+    }
+
+    /** It may be a resend of one that the fork has kept, and its caller must not be told that it failed. */
+    private void turnAwayUnlessItsKeyIsUsed(AppendCall call, Invalid lost) {
+        UUID askedIn = history();
+        call.setBack("its key could not be looked up, and " + lost.message());
+        Promise<KeyLookup> lookup = new Promise<>();
+        lookup.whenComplete((found, failure) -> {
+            if (call.isDone() || (failure != null && Causes.unwrap(failure) instanceof UnavailableException)) return;
+            if (failure == null && (found.committed() != null || found.declined() != null)) call.keyIsUsedIn = askedIn;
+            if (Objects.equals(call.keyIsUsedIn, askedIn) || !pin.isPinned(askedIn)) dispatch(call);
+            else turnAway(call, lost);
+        });
+        var read = new ReadCall.OfAKey(this, call.firstKey(), Consistency.FRESH, call.deadlineNanos, lookup);
+        read.internal = true;
+        startAtOnce(read);
     }
 
     /** Reads go to a read replica, unless a buyer would have to wait there for events that a voter has already. */

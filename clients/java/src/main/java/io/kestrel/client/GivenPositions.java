@@ -9,6 +9,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Selection;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Turns the cursors and positions in a caller's request into positions of one history. Each method throws an {@link
@@ -26,10 +27,17 @@ final class GivenPositions {
         boolean any = changes(lineage, group.shared().clauses());
         for (int i = 0; !any && i < group.members().size(); i++)
             any = changes(lineage, group.members().get(i).condition().clauses());
-        if (!any) return group;
+        return any ? replaced(group, after -> of(lineage, "after", after)) : group;
+    }
+
+    static Group without(Group group) {
+        return replaced(group, after -> Position.START);
+    }
+
+    private static Group replaced(Group group, UnaryOperator<Position> after) {
         return new Group(
-                in(lineage, group.shared()),
-                group.members().stream().map(member -> in(lineage, member)).toList());
+                replaced(group.shared(), after),
+                group.members().stream().map(member -> replaced(member, after)).toList());
     }
 
     private static boolean changes(Lineage lineage, List<Clause> clauses) {
@@ -40,10 +48,10 @@ final class GivenPositions {
         return false;
     }
 
-    private static Append in(Lineage lineage, Append append) {
+    private static Append replaced(Append append, UnaryOperator<Position> after) {
         return new Append(
                 append.events(),
-                in(lineage, append.condition()),
+                replaced(append.condition(), after),
                 append.limits(),
                 append.key(),
                 append.wantsMissed(),
@@ -51,9 +59,9 @@ final class GivenPositions {
                 append.extras());
     }
 
-    private static Condition in(Lineage lineage, Condition condition) {
+    private static Condition replaced(Condition condition, UnaryOperator<Position> after) {
         return new Condition(condition.clauses().stream()
-                .map(clause -> new Clause(clause.query(), of(lineage, "after", clause.after()), clause.tolerate()))
+                .map(clause -> new Clause(clause.query(), after.apply(clause.after()), clause.tolerate()))
                 .toList());
     }
 

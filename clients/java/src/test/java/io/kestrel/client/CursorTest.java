@@ -149,6 +149,15 @@ class CursorTest {
     }
 
     @Test
+    void aResendIsAnsweredByItsKeyThoughItsCursorIsRefused() {
+        Append sale = Append.of(Event.of("Sold")).onlyIf(Clause.noneAfter(Query.ALL, Position.of(5)));
+        cluster.log.append(Group.of(sale));
+        vouch(2);
+
+        assertThat(cluster.connect(0).append(sale)).isEqualTo(new Committed(Position.of(6), Position.of(6), true));
+    }
+
+    @Test
     void positionsPassOnceTheirHistoryIsForgotten() {
         vouch(2);
         cluster.ancestors = List.of(cluster.ancestors.get(0).asForgotten());

@@ -61,13 +61,14 @@ class EventTypesTest {
         assertThat(types.decode(event)).isEqualTo(sold);
     }
 
-    record Paid(@EventTag Position hold) {}
+    record Claimed(@EventTag Position hold) {}
 
     @Test
     void aPositionKeepsItsCursor() {
-        EventTypes<Paid> payments = EventTypes.of(Paid.class);
-        Event plain = payments.encode(new Paid(Position.of(7)));
-        Event beyondAFork = payments.encode(new Paid(new Position(7, new Position.Origin(UUID.randomUUID(), 1_000))));
+        EventTypes<Claimed> payments = EventTypes.of(Claimed.class);
+        Event plain = payments.encode(new Claimed(Position.of(7)));
+        Event beyondAFork =
+                payments.encode(new Claimed(new Position(7, new Position.Origin(UUID.randomUUID(), 1_000))));
 
         assertThat(plain.data().asText()).isEqualTo("{\"hold\":{\"value\":7}}");
         assertThat(plain.tags()).containsExactly("hold:7");
