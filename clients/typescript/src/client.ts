@@ -10,9 +10,9 @@ import * as encode from "./encode.js";
 import { UnavailableError } from "./errors.js";
 import type { Facts } from "./facts.js";
 import { Store, type Selection } from "./generated/kestrel/v1/store_pb.js";
+import type { Lineage } from "./lineage.js";
 import type * as model from "./model.js";
-import type { Given } from "./pin.js";
-import { ask, read } from "./read.js";
+import { ask, read, type Convert } from "./read.js";
 import { scan, subscribe } from "./stream.js";
 import { abandon, append } from "./write.js";
 
@@ -35,10 +35,10 @@ export interface KestrelOptions {
    */
   token?: string | (() => string);
   /**
-   * The history that stored positions belong to. Without it, the first one that the client meets is pinned.
+   * The history to begin in. Without it, the first one that the client meets is pinned.
    *
    * This makes a restore or an accepted loss show also if it happened while the application was down; that gain has no
-   * figure. Off because a new application knows no id yet. Give it whenever you store positions. No journal entry
+   * figure. Off because a new application knows no id yet. Give it to stop after any loss. No journal entry
    * covers the option; journal/histories.md says why a history changes.
    */
   history?: string;
@@ -86,19 +86,24 @@ export class Kestrel {
     setMaxListeners(0, this.#closing.signal);
   }
 
-  /** The pinned history. A vouch changes it, so store it anew with each position. */
+  /** The pinned history. A vouch changes it. */
   get history(): string | undefined {
     return this.#cluster.pin.history;
   }
 
-  /** Store it with a position and its history. It proves that a vouch has kept even the last commits. */
+  /** Store it with a cursor. It proves that a vouch has kept even the last commits. */
   get lastSeenTerm(): number {
     return Number(this.#cluster.pin.term);
   }
 
-  /** The furthest position that this client has written or read. Another process can read `{ atLeast }` that. */
+  /** The furthest position that this client has written or read. */
   get lastSeen(): number {
     return Number(this.#cluster.pin.lastSeen);
+  }
+
+  /** Its cursor. Another process can read `{ atLeast }` that. */
+  get lastSeenCursor(): number {
+    return this.#cursors.of(this.#cluster.pin.lastSeen);
   }
 
   /** Appends the events together or not at all, and resends them with the same key until the answer is final. */
@@ -126,8 +131,11 @@ export class Kestrel {
       notAfterMillis: encode.notAfter(options.notAfter),
       followUp: encode.followUp(options.followUp),
     };
-    const given = request.condition.map(({ after }) => ({ position: after, history: options.history?.toLowerCase() }));
-    return append(this.#cluster, request, this.#deadline(options), given);
+    const named = options.history?.toLowerCase();
+    return append(this.#cluster, request, this.#deadline(options), (lineage) => ({
+      ...request,
+      condition: request.condition.map((each) => ({ ...each, after: lineage.positionOf("after", each.after, named) })),
+    }));
   }
 
   /**
@@ -158,48 +166,54 @@ export class Kestrel {
 
   async lookUp(key: string, options: model.ConsistencyOptions = {}): Promise<model.KeyState> {
     encode.checkFields("options", options, [...CALL, "consistency", "history"]);
-    const request = { key: encode.key(key), atLeast: this.#atLeast(options) };
+    const [checked, atLeast] = [encode.key(key), this.#atLeast(options)];
     const { committed, declined } = await ask(
       this.#cluster,
       Store.method.lookUp,
-      request,
+      (lineage) => ({ key: checked, atLeast: atLeast(lineage) }),
       this.#deadline(options),
-      this.#given(0n, options),
     );
-    if (committed) return decode.committed(key, committed);
-    return declined ? decode.declined(key, declined) : { kind: "open", key };
+    if (committed) return decode.committed(key, committed, this.#cursors);
+    return declined ? decode.declined(key, declined, this.#cursors) : { kind: "open", key };
   }
 
   /** Every match, as of one head. For more than fits in memory, use `scan`. */
   async read(query: model.Query, options: model.ReadOptions = {}): Promise<model.ReadResult> {
     const selection = encode.selection(query, encode.checkFields("options", options, READ));
     const { head, matches } = await this.#read(selection, options);
-    return { events: matches[0]!.events.map(decode.event), head: Number(head), truncated: matches[0]!.truncated };
+    return {
+      events: decode.events(matches[0]!.events, this.#cursors),
+      ...decode.asOf(head, this.#cursors),
+      truncated: matches[0]!.truncated,
+    };
   }
 
-  async count(query: model.Query, options: model.CountOptions = {}): Promise<{ count: number; head: number }> {
+  async count(
+    query: model.Query,
+    options: model.CountOptions = {},
+  ): Promise<{ count: number; head: number; cursor: number }> {
     const selection = encode.counting(encode.selection(query, encode.checkFields("options", options, COUNT)));
     const { head, matches } = await this.#read(selection, options);
-    return { count: Number(matches[0]!.count), head: Number(head) };
+    return { count: Number(matches[0]!.count), ...decode.asOf(head, this.#cursors) };
   }
 
   /** The sum of the amounts that the matches give the query's one tag. It may be too large for a number. */
-  async sum(query: model.Query, options: model.CountOptions = {}): Promise<{ sum: bigint; head: number }> {
+  async sum(
+    query: model.Query,
+    options: model.CountOptions = {},
+  ): Promise<{ sum: bigint; head: number; cursor: number }> {
     const selection = encode.summing(encode.selection(query, encode.checkFields("options", options, COUNT)));
     const { head, matches } = await this.#read(selection, options);
-    return { sum: BigInt(matches[0]!.sum), head: Number(head) };
+    return { sum: BigInt(matches[0]!.sum), ...decode.asOf(head, this.#cursors) };
   }
 
   /** A read of any length, as of one head, fetched as it is iterated. The timeout bounds the wait for each page. */
   async *scan(query: model.Query, options: model.ReadOptions = {}): AsyncGenerator<model.StoredEvent, void> {
     const selection = encode.selection(query, encode.checkFields("options", options, READ));
-    const given = this.#given(selection.after, options);
-    for await (const page of scan(this.#cluster, selection, this.#atLeast(options), given, () =>
-      this.#deadline(options),
-    )) {
-      for (const event of page) {
+    for await (const page of scan(this.#cluster, this.#converted(selection, options), () => this.#deadline(options))) {
+      for (const event of decode.events(page, this.#cursors)) {
         options.signal?.throwIfAborted();
-        yield decode.event(event);
+        yield event;
       }
     }
   }
@@ -226,13 +240,17 @@ export class Kestrel {
     const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
-    const history = options.history?.toLowerCase() ?? this.#cluster.pin.historyOfACall;
+    const history = options.history?.toLowerCase();
     const term = encode.wholeNumber("term", options.term ?? 0);
     const deadline = () => this.#deadline({ signal });
     const deliveries = subscribe(this.#cluster, matching, start, history, term, deadline, onRetry);
     try {
       for await (const { events, through } of deliveries) {
-        yield { events: events.map(decode.event), through: Number(through) };
+        yield {
+          events: decode.events(events, this.#cursors),
+          through: Number(through),
+          cursor: this.#cursors.of(through),
+        };
       }
     } catch (error) {
       if (!this.#closing.signal.aborted || error !== this.#closing.signal.reason) throw error;
@@ -245,16 +263,22 @@ export class Kestrel {
     this.#cluster.close();
   }
 
-  #read(selection: Selection, options: model.ConsistencyOptions) {
-    const given = this.#given(selection.after, options);
-    return read(this.#cluster, [selection], this.#atLeast(options), this.#deadline(options), given);
+  get #cursors() {
+    return this.#cluster.pin.cursors;
   }
 
-  #given(after: bigint, options: model.ConsistencyOptions): Given[] {
-    return [after, this.#atLeast(options) ?? 0n].map((position) => ({
-      position,
-      history: options.history?.toLowerCase(),
-    }));
+  #read(given: Selection, options: model.ConsistencyOptions) {
+    const convert = this.#converted(given, options);
+    const request = (lineage: Lineage) => {
+      const { selection, atLeast } = convert(lineage);
+      return { selections: [selection], atLeast };
+    };
+    return read(this.#cluster, request, this.#deadline(options));
+  }
+
+  #converted(given: Selection, options: model.ConsistencyOptions) {
+    const [named, atLeast] = [options.history?.toLowerCase(), this.#atLeast(options)];
+    return (lineage: Lineage) => ({ selection: lineage.selection(given, named), atLeast: atLeast(lineage) });
   }
 
   #deadline({ timeout = this.#timeout, signal }: model.CallOptions): Deadline {
@@ -262,8 +286,9 @@ export class Kestrel {
   }
 
   /** Undefined asks for a fresh read. */
-  #atLeast({ consistency = "fresh" }: model.ConsistencyOptions): bigint | undefined {
-    if (consistency === "fresh") return undefined;
-    return consistency === "any" ? 0n : encode.wholeNumber("consistency.atLeast", consistency.atLeast);
+  #atLeast({ consistency = "fresh", history }: model.ConsistencyOptions): Convert<bigint | undefined> {
+    if (consistency === "fresh") return () => undefined;
+    const given = consistency === "any" ? 0n : encode.wholeNumber("consistency.atLeast", consistency.atLeast);
+    return (lineage) => lineage.positionOf("atLeast", given, history?.toLowerCase());
   }
 }

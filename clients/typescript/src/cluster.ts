@@ -9,6 +9,7 @@ import { InvalidError } from "./errors.js";
 import { Admin, NodeStatus_Role, type NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { Node, type home } from "./homes.js";
 import { accepts, hostsOf, split } from "./hosts.js";
+import { hasParent } from "./cursors.js";
 import { Pin } from "./pin.js";
 
 /** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
@@ -161,6 +162,8 @@ export class Cluster {
       const call = node.connection.unary(Admin.method.status, {}, this.headers(false), STATUS_TIMEOUT_MILLIS);
       node.cancelAsking = call.cancel;
       node.heard = await call.reply;
+      // Until it has learnt its ancestors, its cursors would be taken for positions.
+      if (node.heard.ancestors.length === 0 && hasParent(node.heard.history)) node.heard.ready = false;
       node.timedOut = false;
       node.denial = undefined;
     } catch (error) {

@@ -6,8 +6,8 @@ import { Deadline } from "./deadline.js";
 import * as decode from "./decode.js";
 import * as encode from "./encode.js";
 import * as wire from "./generated/kestrel/v1/consumers_pb.js";
+import type { Lineage } from "./lineage.js";
 import type { Query, Receipt, StoredEvent } from "./model.js";
-import type { Given } from "./pin.js";
 import { repeat } from "./read.js";
 import { work, type Handler, type WorkerCalls, type WorkOptions } from "./worker.js";
 
@@ -22,10 +22,12 @@ export interface Message {
   attempt: number;
   /** Of its first event. After a restore another event may have it, so it is no idempotency key. */
   position: number;
+  cursor: number;
   events: StoredEvent[];
 }
 
 export interface ConsumerOptions {
+  /** A cursor. */
   after?: number;
   /** A message waits for earlier ones on each of its tags that begin with this. */
   orderBy?: string;
@@ -39,6 +41,7 @@ export interface ConsumerStatus {
   name: string;
   /** Every message through here is settled. */
   position: number;
+  cursor: number;
   /** How many matching events are left, and the age of the oldest. */
   lagEvents: number;
   lagMillis: number;
@@ -50,6 +53,8 @@ export interface ConsumerStatus {
 /** A message that has used up its attempts, with the positions of its first and last events. */
 export interface ParkedMessage {
   position: number;
+  /** Of its first event. `replay` and `discard` take this. */
+  cursor: number;
   last: number;
   attempts: number;
   error: string;
@@ -59,8 +64,8 @@ interface Asking<O extends DescMessage> {
   timeout?: number;
   waitMillis?: number;
   reach?: (reply: MessageShape<O>) => bigint;
-  /** The caller's, in the request. */
-  positions?: Given[];
+  /** The field of the request that holds its caller's cursor. */
+  cursorIn?: "after" | "position";
 }
 
 /**
@@ -81,7 +86,7 @@ export class Consumers {
     await this.#ask(
       method.put,
       { ...options, name, query: encode.query(query), after, key: encode.newKey() },
-      { positions: [{ position: after }] },
+      { cursorIn: "after" },
     );
   }
 
@@ -94,7 +99,7 @@ export class Consumers {
   async list(): Promise<ConsumerStatus[]> {
     return (await this.#ask(method.list, {})).consumers.map((status) => ({
       name: status.consumer?.name ?? "",
-      position: Number(status.position),
+      ...decode.place(status.position, this.cluster.pin.cursors),
       lagEvents: Number(status.lagEvents),
       lagMillis: Number(status.lagMillis),
       parked: Number(status.parked),
@@ -149,8 +154,8 @@ export class Consumers {
     const messages = answer.messages.map(({ receipt, attempt, events }): Message => ({
       receipt: { consumer, token: receipt },
       attempt,
-      position: Number(events[0]?.position),
-      events: events.map(decode.event),
+      ...decode.place(events[0]!.position, this.cluster.pin.cursors),
+      events: decode.events(events, this.cluster.pin.cursors),
     }));
     return { messages, orderBy: answer.orderBy, ackWithinMillis: answer.ackWithinMillis };
   }
@@ -172,38 +177,50 @@ export class Consumers {
     return (await this.#ask(method.nack, request)).stale.map((token) => ({ consumer, token }));
   }
 
-  /** The oldest thousand after a position. */
+  /** The oldest thousand after a cursor. */
   async parked(consumer: string, after = 0): Promise<ParkedMessage[]> {
-    const { parked } = await this.#ask(method.listParked, { consumer, after: encode.wholeNumber("after", after) });
+    const { parked } = await this.#ask(
+      method.listParked,
+      { consumer, after: encode.wholeNumber("after", after) },
+      { cursorIn: "after" },
+    );
     return parked.map(({ position, last, attempts, error }) => ({
-      position: Number(position),
+      ...decode.place(position, this.cluster.pin.cursors),
       last: Number(last),
       attempts,
       error,
     }));
   }
 
-  /** Has one parked message, or all, delivered again. Gives how many. */
+  /** Has the parked message with this cursor, or all, delivered again. Gives how many. */
   async replay(consumer: string, at?: number): Promise<number> {
     const position = at === undefined ? undefined : encode.wholeNumber("position", at);
-    return Number((await this.#ask(method.replay, { consumer, position, key: encode.newKey() })).messages);
+    return Number(
+      (await this.#ask(method.replay, { consumer, position, key: encode.newKey() }, { cursorIn: "position" })).messages,
+    );
   }
 
-  /** Gives a parked message up for good, and says whether there was one. */
+  /** Gives the parked message with this cursor up for good, and says whether there was one. */
   async discard(consumer: string, at: number): Promise<boolean> {
     const position = encode.wholeNumber("position", at);
-    return (await this.#ask(method.discard, { consumer, position, key: encode.newKey() })).messages > 0;
+    return (
+      (await this.#ask(method.discard, { consumer, position, key: encode.newKey() }, { cursorIn: "position" }))
+        .messages > 0
+    );
   }
 
   #ask<I extends DescMessage, O extends DescMessage>(
     call: Method<I, O>,
     request: MessageInitShape<I>,
-    { timeout = this.timeout, waitMillis = 0, reach = () => 0n, positions = [] }: Asking<O> = {},
+    { timeout = this.timeout, waitMillis = 0, reach = () => 0n, cursorIn }: Asking<O> = {},
   ): Promise<MessageShape<O>> {
     // A field of the wrong type must throw here, where it is not taken for a fault of the network.
     toBinary<I>(call.input, create<I>(call.input, request));
     const deadline = new Deadline(timeout + waitMillis, this.closing);
-    return repeat(this.cluster, call, request, deadline, { positions, reach, waitMillis });
+    const cursor = cursorIn && (request as Partial<Record<typeof cursorIn, bigint>>)[cursorIn];
+    const convert = (lineage: Lineage) =>
+      cursor ? { ...request, [cursorIn]: lineage.positionOf(cursorIn, cursor) } : request;
+    return repeat(this.cluster, call, convert, deadline, { reach, waitMillis });
   }
 }
 

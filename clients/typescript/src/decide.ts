@@ -74,7 +74,7 @@ export class Decision<F extends Facts, R> {
       // Always fresh, because a "no" appends nothing, and so no condition guards it.
       let found = create(wire.ReadResultSchema);
       try {
-        if (selections.length > 0) found = await read(this.cluster, selections, undefined, this.deadline);
+        if (selections.length > 0) found = await read(this.cluster, { selections }, this.deadline);
       } catch (error) {
         if (error instanceof InvalidError) return invalid(key, error);
         return { kind: "refused", key, message: this.deadline.reason };
@@ -91,7 +91,7 @@ export class Decision<F extends Facts, R> {
       if (!verdict.events) return this.#reject(verdict.reason);
 
       const condition = selections.map(({ query }) => create(wire.ClauseSchema, { query, after: found.head }));
-      const answer = await append(this.cluster, { key, condition, ack: this.ack, ...verdict }, this.deadline, "client");
+      const answer = await append(this.cluster, { key, condition, ack: this.ack, ...verdict }, this.deadline);
       if (answer.kind === "invalid" && answer.code === "KEY_REUSED") return this.#replay();
       if (answer.kind === "invalid" && ["MALFORMED", "TOO_LARGE"].includes(answer.code)) {
         return (await this.#earlierOutcome()) ?? answer;
@@ -103,7 +103,9 @@ export class Decision<F extends Facts, R> {
   }
 
   async #verdictOn(matches: wire.Matches[]) {
-    const values = Object.fromEntries(this.#facts.map(([name, fact], index) => [name, fact.from(matches[index]!)]));
+    const values = Object.fromEntries(
+      this.#facts.map(([name, fact], index) => [name, fact.from(matches[index]!, this.cluster.pin.cursors)]),
+    );
     const verdict = await this.logic(values as Values<F>);
     encode.checkFields("a verdict", verdict, ["append", "limits", "notAfter", "followUp", "reject"]);
     if ((verdict.append === undefined) === (verdict.reject === undefined)) {
@@ -156,7 +158,8 @@ export class Decision<F extends Facts, R> {
       earlier = (await ask(this.cluster, wire.Store.method.lookUp, { key }, this.deadline)).committed!;
       const then = this.#facts.map(([, fact]) => ({ ...fact.selection, before: earlier.first }));
       const its = create(wire.SelectionSchema, { query: {}, after: earlier.first - 1n, before: earlier.last + 1n });
-      const select = (wanted: wire.Selection[]) => read(this.cluster, wanted, earlier.last, this.deadline, "client");
+      const select = (wanted: wire.Selection[]) =>
+        read(this.cluster, { selections: wanted, atLeast: earlier.last }, this.deadline, "client");
       ({ matches } = await select([...then, its]).catch((error: unknown) => {
         if (error instanceof InvalidError && error.code === "FORBIDDEN") return select(then);
         throw error;
@@ -171,15 +174,15 @@ export class Decision<F extends Facts, R> {
     const { events, followUp } = await this.#verdictOn(matches);
     if (!committed) return events ? this.#comparedByTheStore(events, followUp) : { kind: "keyReused", key, events: [] };
     return events?.length === committed.length && events.every((event, i) => isSame(event, committed[i]!.event!))
-      ? { ...decode.committed(key, earlier), duplicate: true }
-      : { kind: "keyReused", key, events: committed.map(decode.event) };
+      ? { ...decode.committed(key, earlier, this.cluster.pin.cursors), duplicate: true }
+      : { kind: "keyReused", key, events: decode.events(committed, this.cluster.pin.cursors) };
   }
 
   /** For a token that reads only some types. The store compares a resend, and one so late cannot commit. */
   async #comparedByTheStore(events: wire.Event[], followUp: wire.FollowUp | undefined): Promise<Outcome<R>> {
     const key = this.#key;
     const resend = { key, events, followUp, condition: [], limits: [], ack: undefined, notAfterMillis: 0n };
-    const answer = await append(this.cluster, resend, this.deadline, "client");
+    const answer = await append(this.cluster, resend, this.deadline);
     if (answer.kind === "invalid" && answer.code === "KEY_REUSED") return { kind: "keyReused", key, events: [] };
     if (answer.kind === "committed" || answer.kind === "invalid") return answer;
     return { kind: "unknown", key, message: "the key has committed, but its events could not be compared" };

@@ -1,3 +1,4 @@
+import type { Cursors } from "./cursors.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import type { Committed, Declined, InvalidCode, StoredEvent } from "./model.js";
@@ -7,6 +8,7 @@ const UNBOUNDED = 2n ** 63n - 1n;
 
 class ReceivedEvent implements StoredEvent {
   readonly position: number;
+  readonly cursor: number;
   readonly timestamp: Date;
   readonly type: string;
   readonly tags: string[];
@@ -18,9 +20,10 @@ class ReceivedEvent implements StoredEvent {
   // It depends on the query, so it stays out of comparisons and copies.
   readonly #lastOfAppend: boolean;
 
-  constructor(stored: wire.StoredEvent) {
+  constructor(stored: wire.StoredEvent, cursors: Cursors) {
     const event = stored.event!;
     this.position = Number(stored.position);
+    this.cursor = cursors.of(stored.position);
     this.timestamp = new Date(Number(stored.timestampMillis));
     this.type = event.type;
     this.tags = event.tags;
@@ -45,26 +48,34 @@ class ReceivedEvent implements StoredEvent {
   }
 }
 
-export function event(stored: wire.StoredEvent): StoredEvent {
-  return new ReceivedEvent(stored);
+export function events(stored: wire.StoredEvent[], cursors: Cursors): StoredEvent[] {
+  return stored.map((each) => new ReceivedEvent(each, cursors));
 }
 
-export function committed(key: string, { first, last, duplicate }: wire.Committed): Committed {
-  return { kind: "committed", key, first: Number(first), last: Number(last), duplicate };
+export function place(position: bigint, cursors: Cursors): { position: number; cursor: number } {
+  return { position: Number(position), cursor: cursors.of(position) };
+}
+
+export function asOf(head: bigint, cursors: Cursors): { head: number; cursor: number } {
+  return { head: Number(head), cursor: cursors.of(head) };
+}
+
+export function committed(key: string, { first, last, duplicate }: wire.Committed, cursors: Cursors): Committed {
+  return { kind: "committed", key, first: Number(first), last: Number(last), cursor: cursors.of(last), duplicate };
 }
 
 function exact(value: bigint): number | bigint {
   return Number.isSafeInteger(Number(value)) ? Number(value) : value;
 }
 
-export function declined(key: string, answer: wire.Declined): Declined {
+export function declined(key: string, answer: wire.Declined, cursors: Cursors): Declined {
   const common = {
     kind: "declined" as const,
     key,
     tag: answer.tag,
     balance: exact(answer.balance),
     atMost: answer.atMost === UNBOUNDED ? Infinity : exact(answer.atMost),
-    position: Number(answer.position),
+    ...place(answer.position, cursors),
     duplicate: answer.duplicate,
   };
   if (answer.reason.case === "limit") return { ...common, by: "limit", limit: answer.reason.value };

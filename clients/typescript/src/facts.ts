@@ -1,3 +1,4 @@
+import type { Cursors } from "./cursors.js";
 import * as decode from "./decode.js";
 import * as encode from "./encode.js";
 import type * as wire from "./generated/kestrel/v1/store_pb.js";
@@ -11,9 +12,9 @@ export class Fact<T> {
   /** @internal */
   readonly selection: wire.Selection;
   /** @internal */
-  readonly from: (matches: wire.Matches) => T;
+  readonly from: (matches: wire.Matches, cursors: Cursors) => T;
 
-  private constructor(selection: wire.Selection, from: (matches: wire.Matches) => T) {
+  private constructor(selection: wire.Selection, from: (matches: wire.Matches, cursors: Cursors) => T) {
     this.selection = selection;
     this.from = from;
   }
@@ -22,7 +23,7 @@ export class Fact<T> {
   static latest(query: Query): Fact<StoredEvent | undefined> {
     return new Fact(
       encode.selection(query, { backwards: true, limit: 1 }),
-      ({ events }) => events.map(decode.event)[0],
+      ({ events }, cursors) => decode.events(events, cursors)[0],
     );
   }
 
@@ -30,7 +31,7 @@ export class Fact<T> {
   static newest(query: Query): Fact<Newest | undefined> {
     return new Fact(
       encode.newest(encode.selection(query)),
-      ({ newest }) => newest && { position: Number(newest.position), type: newest.type },
+      ({ newest }, cursors) => newest && { ...decode.place(newest.position, cursors), type: newest.type },
     );
   }
 
@@ -50,11 +51,11 @@ export class Fact<T> {
 
   /** Every matching event, oldest first. */
   static events(query: Query): Fact<StoredEvent[]> {
-    return new Fact(encode.selection(query), ({ events }) => events.map(decode.event));
+    return new Fact(encode.selection(query), ({ events }, cursors) => decode.events(events, cursors));
   }
 
   map<U>(convert: (value: T) => U): Fact<U> {
-    return new Fact(this.selection, (matches) => convert(this.from(matches)));
+    return new Fact(this.selection, (matches, cursors) => convert(this.from(matches, cursors)));
   }
 }
 

@@ -14,6 +14,8 @@ export interface NewEvent {
 /** A committed event. */
 export interface StoredEvent {
   position: number;
+  /** Store and send this number, and not the position. No restore or vouch gives it to another event. */
+  cursor: number;
   timestamp: Date;
   type: string;
   tags: string[];
@@ -40,7 +42,7 @@ export interface QueryItem {
 /** One item, or several of which any may match. An empty list matches everything. */
 export type Query = QueryItem | readonly QueryItem[];
 
-/** Holds when at most `tolerate` events matching `query` lie after position `after`. Both default to 0. */
+/** Holds when at most `tolerate` events matching `query` lie after the cursor `after`. Both default to 0. */
 export interface Clause {
   query: Query;
   after?: number;
@@ -70,6 +72,8 @@ export interface Committed {
   key: string;
   first: number;
   last: number;
+  /** Of `last`. */
+  cursor: number;
   duplicate: boolean;
 }
 
@@ -79,6 +83,7 @@ export interface Conflict {
   key: string;
   clause: number;
   position: number;
+  cursor: number;
 }
 
 /** A limit, a rule, a deadline or `abandon` has closed the key. Trying again takes a new one. `staleReceipt` leaves it open. */
@@ -91,6 +96,7 @@ export type Declined = {
   /** Infinity for a rule with no upper bound. */
   atMost: number | bigint;
   position: number;
+  cursor: number;
   duplicate: boolean;
 } & (
   | { by: "limit"; limit: number }
@@ -139,6 +145,8 @@ export interface ReadResult {
   events: StoredEvent[];
   /** The position that the read is as of. */
   head: number;
+  /** Of `head`, for a clause or a subscription. */
+  cursor: number;
   /** The `limit` left matching events out. */
   truncated: boolean;
 }
@@ -146,8 +154,10 @@ export interface ReadResult {
 /** What a subscription delivers at once. With no events it only reports progress. */
 export interface Batch {
   events: StoredEvent[];
-  /** Every match up to here has been delivered. Store it, and resume after it. */
+  /** Every match up to here has been delivered. */
   through: number;
+  /** Of `through`. Store it, and resume after it. */
+  cursor: number;
 }
 
 export interface CallOptions {
@@ -158,7 +168,7 @@ export interface CallOptions {
 }
 
 export interface PositionOptions extends CallOptions {
-  /** The history that the positions in this call belong to. One that may mean other events by now is refused. */
+  /** Makes the numbers in this call positions of that history, and not cursors. One that a fork has lost is refused. */
   history?: string;
 }
 
@@ -194,6 +204,7 @@ export interface ConsistencyOptions extends PositionOptions {
 /** The newest event that matches a query, without its contents. */
 export interface Newest {
   position: number;
+  cursor: number;
   type: string;
 }
 
@@ -209,10 +220,10 @@ export interface ReadOptions extends CountOptions {
 }
 
 export interface SubscribeOptions {
-  /** Exclusive. The default is 0, the start of the log. */
+  /** A cursor, and exclusive. The default is 0, the start of the log. */
   after?: number;
   /**
-   * The history that a stored `after` belongs to. If the cluster has a later one by now, the subscription carries on
+   * Makes `after` a position of this history. If the cluster has a later one by now, the subscription carries on
    * only if it may, and the events up to `after` are the same there. Otherwise it throws `OTHER_HISTORY`.
    */
   history?: string;

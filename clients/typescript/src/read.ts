@@ -5,42 +5,45 @@ import { explain, type Method } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { home, STUCK_MILLIS, type Node } from "./homes.js";
-import type { Given } from "./pin.js";
+import type { Lineage } from "./lineage.js";
 
 /** A follower whose disk is full or hangs has a good status, so only this timeout takes a read elsewhere. */
 const FIRST_TIMEOUT_MILLIS = 1_000;
 
 type Question = typeof wire.ReadSchema | typeof wire.LookUpSchema;
+type Asked<I extends Question> = MessageInitShape<I> & { atLeast?: bigint; selections?: wire.Selection[] };
 type Answer = typeof wire.ReadResultSchema | typeof wire.KeyLookupSchema;
 
-/**
- * A caller's positions, or whose they are. The client's own hold in any history that it moves to. A subscription's
- * requests may also be made where other calls may not.
- */
-export type Whose = readonly Given[] | "client" | "subscription";
+/** Makes a request for the history that an attempt goes to, with its caller's cursors turned into positions. */
+export type Convert<R> = (lineage: Lineage) => R;
+
+/** The client's own positions hold in any history that it moves to. A subscription may ask where other calls may not. */
+export type Whose = "caller" | "client" | "subscription";
 
 /** No read goes back behind what this client has seen. */
-export function notGoingBack({ pin }: Cluster, atLeast: bigint | undefined): bigint | undefined {
-  return atLeast !== undefined && atLeast < pin.lastSeen ? pin.lastSeen : atLeast;
+export function notGoingBack(seen: bigint, atLeast: bigint | undefined): bigint | undefined {
+  return atLeast !== undefined && atLeast < seen ? seen : atLeast;
 }
 
 /** A call that changes nothing, and so can be tried anywhere, any number of times. */
 export async function ask<I extends Question, O extends Answer>(
   cluster: Cluster,
   method: Method<I, O>,
-  request: MessageInitShape<I> & { atLeast?: bigint; selections?: wire.Selection[] },
+  request: Asked<I> | Convert<Asked<I>>,
   deadline: Deadline,
-  whose: Whose = [],
+  whose: Whose = "caller",
 ): Promise<MessageShape<O>> {
-  const positions = typeof whose === "string" ? { client: [], subscription: undefined }[whose] : whose;
-  if (typeof whose !== "string") request = { ...request, atLeast: notGoingBack(cluster, request.atLeast) };
+  const seen = whose === "caller" ? cluster.pin.lastSeen : 0n;
+  const convert = (lineage: Lineage) => {
+    const made = typeof request === "function" ? request(lineage) : request;
+    return { ...made, atLeast: notGoingBack(seen, made.atLeast) };
+  };
   const reach = (reply: MessageShape<O>) => (reply as MessageShape<Answer>).head;
-  return repeat(cluster, method, request, deadline, { positions, reach });
+  return repeat(cluster, method, convert, deadline, { reach, ofASubscription: whose === "subscription" });
 }
 
 interface Repeatable<O extends DescMessage> {
-  /** The caller's, in the request. Absent if no caller has made it. */
-  positions?: readonly Given[];
+  ofASubscription?: boolean;
   reach: (reply: MessageShape<O>) => bigint;
   /** How long a healthy node may keep it waiting. */
   waitMillis?: number;
@@ -50,16 +53,16 @@ interface Repeatable<O extends DescMessage> {
 export async function repeat<I extends DescMessage, O extends DescMessage>(
   cluster: Cluster,
   method: Method<I, O>,
-  request: MessageInitShape<I>,
+  convert: Convert<MessageInitShape<I>>,
   deadline: Deadline,
-  { positions, reach, waitMillis = 0 }: Repeatable<O>,
+  { ofASubscription, reach, waitMillis = 0 }: Repeatable<O>,
 ): Promise<MessageShape<O>> {
-  const madeIn = cluster.pin.historyOfACall;
   let avoided: Node | undefined;
   for (let failures = 0; ; failures++) {
     const node = await cluster.choose(deadline, home, avoided);
     if (!node) throw deadline.error();
-    if (positions) cluster.pin.admitCall(madeIn, positions);
+    if (!ofASubscription) cluster.pin.admitCall();
+    const request = convert(cluster.pin.lineage);
     const began = performance.now();
     try {
       return await attempt(cluster, node, method, request, reach, {
@@ -81,20 +84,24 @@ export async function repeat<I extends DescMessage, O extends DescMessage>(
   }
 }
 
-/**
- * Answers the selections as of one head, and finishes those that a node cut short for their size.
- * @param atLeast undefined for a fresh read
- */
+export interface Read {
+  selections: wire.Selection[];
+  /** Undefined for a fresh read. */
+  atLeast?: bigint;
+}
+
+/** Answers the selections as of one head, and finishes those that a node cut short for their size. */
 export async function read(
   cluster: Cluster,
-  selections: wire.Selection[],
-  atLeast: bigint | undefined,
+  request: Read | Convert<Read>,
   deadline: Deadline,
-  whose: Whose = [],
+  whose: Whose = "caller",
 ): Promise<wire.ReadResult> {
-  const result = await ask(cluster, wire.Store.method.read, { selections, atLeast }, deadline, whose);
+  let sent!: Read;
+  const convert = (lineage: Lineage) => (sent = typeof request === "function" ? request(lineage) : request);
+  const result = await ask(cluster, wire.Store.method.read, convert, deadline, whose);
   for (const [index, whole] of result.matches.entries()) {
-    let rest = remainder(selections[index]!, whole.events, result.head);
+    let rest = remainder(sent.selections[index]!, whole.events, result.head);
     while (whole.truncated && rest.limit !== 0n) {
       const next = await ask(
         cluster,

@@ -2,12 +2,12 @@ import { create, equals, type DescMessage, type MessageInitShape, type MessageSh
 import { appliedTerm } from "./attempt.js";
 import type { Cluster } from "./cluster.js";
 import { explain, type Method } from "./connection.js";
+import { LEAST_BASE } from "./cursors.js";
 import type { Deadline } from "./deadline.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { forStream, isSparedStreams, type Node } from "./homes.js";
-import type { Given } from "./pin.js";
-import { ask, beyond, notGoingBack, remainder } from "./read.js";
+import { ask, beyond, notGoingBack, remainder, type Convert } from "./read.js";
 
 /** A healthy stream has a message at least each second. */
 const SILENT_MILLIS = 2_000;
@@ -110,7 +110,7 @@ async function* resuming<I extends DescMessage, O extends DescMessage>(
 
 /**
  * History and then live events, for ever.
- * @param history the one that `after` belongs to; undefined for the first that the client pins
+ * @param history the one that `after` belongs to; undefined if that is a cursor
  * @param term of an entry that was committed at or after `after`, or 0
  */
 export async function* subscribe(
@@ -122,9 +122,14 @@ export async function* subscribe(
   deadline: () => Deadline,
   onRetry?: (reason: string) => void,
 ): AsyncGenerator<wire.Delivery> {
+  // Until the subscription has advanced, a cursor is converted anew. It may be of a history that the client has yet to enter.
+  let cursor = history === undefined || after >= LEAST_BASE ? after : undefined;
+  let start = after;
   const admit = () => {
-    cluster.pin.admitReader(history, after, term);
-    history = cluster.pin.history;
+    const { lineage } = cluster.pin;
+    if (cursor === undefined) lineage.requireKept(history!, after, term);
+    else start = after = lineage.positionOf("after", cursor, undefined, term);
+    history = lineage.history;
   };
   // Otherwise a wrong address or a position beyond the head would look like a quiet log.
   const atLeast = after <= cluster.pin.lastSeen ? 0n : undefined;
@@ -134,7 +139,6 @@ export async function* subscribe(
     throw new InvalidError("BEYOND_HEAD", "after", `after: ${after} is beyond the end of the log, at ${head}`);
   }
 
-  const start = after;
   let last: wire.StoredEvent | undefined;
   // After a vouch no disk can prove that the base's last events are those that committed. But a leader stamped the last
   // one received, so a log that has it at the same position has the same events before it.
@@ -153,8 +157,9 @@ export async function* subscribe(
   const deliveries = resuming(cluster, {
     method: wire.Store.method.subscribe,
     prepare(within) {
-      const { pin } = cluster;
-      return pin.isUnproved(history, after) && (last || !pin.isUnproved(history, start)) ? compare(within) : undefined;
+      const { lineage } = cluster.pin;
+      const mustCompare = lineage.isUnproved(history, after) && (last || !lineage.isUnproved(history, start));
+      return mustCompare ? compare(within) : undefined;
     },
     request() {
       admit();
@@ -174,7 +179,7 @@ export async function* subscribe(
     onRetry,
   });
   for await (const delivery of deliveries) {
-    if (delivery.through > after) [after, term] = [delivery.through, cluster.pin.term];
+    if (delivery.through > after) [after, term, cursor] = [delivery.through, cluster.pin.term, undefined];
     last = delivery.events.at(-1) ?? last;
     yield delivery;
   }
@@ -183,18 +188,20 @@ export async function* subscribe(
 /** A read of any length, as of the head of its first page. */
 export async function* scan(
   cluster: Cluster,
-  selection: wire.Selection,
-  atLeast: bigint | undefined,
-  positions: readonly Given[],
+  convert: Convert<{ selection: wire.Selection; atLeast?: bigint }>,
   deadline: () => Deadline,
 ): AsyncGenerator<wire.StoredEvent[]> {
-  const madeIn = cluster.pin.historyOfACall;
+  let selection!: wire.Selection;
   let head: bigint | undefined;
   const pages = resuming(cluster, {
     method: wire.Store.method.scan,
     request() {
-      cluster.pin.admitCall(madeIn, positions);
-      return { selection, atLeast: head ?? notGoingBack(cluster, atLeast) };
+      cluster.pin.admitCall();
+      // From the first page on, the client has seen its positions itself.
+      if (head !== undefined) return { selection, atLeast: head };
+      const first = convert(cluster.pin.lineage);
+      selection = first.selection;
+      return { selection, atLeast: notGoingBack(cluster.pin.lastSeen, first.atLeast) };
     },
     reach: (page) => page.head,
     keepsUp: () => true,

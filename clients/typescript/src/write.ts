@@ -8,7 +8,7 @@ import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { home, type Node } from "./homes.js";
 import type { AbandonResult, AppendResult, Invalid } from "./model.js";
-import type { Whose } from "./read.js";
+import { ask, type Convert } from "./read.js";
 import { addTrace } from "./traces.js";
 
 const MOST_DATA_BYTES = 8 << 20;
@@ -20,18 +20,52 @@ export async function append(
   cluster: Cluster,
   request: Append,
   deadline: Deadline,
-  whose: Whose = [],
+  convert: Convert<Append> = () => request,
 ): Promise<AppendResult> {
   const events = request.followUp ? [...request.events, ...request.followUp.events] : request.events;
   if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
   }
   addTrace(events, MOST_DATA_BYTES);
-  return settle(cluster, wire.Store.method.append, request, deadline, whose);
+  let isLost = false;
+  const noting: Convert<Append> = (lineage) => {
+    try {
+      return convert(lineage);
+    } catch (lost) {
+      isLost = true;
+      throw lost;
+    }
+  };
+  const result = await settle(cluster, wire.Store.method.append, request.key, noting, deadline);
+  return isLost ? answeredByItsKey(cluster, request, convert, result, deadline) : result;
+}
+
+/** One with a lost cursor may be a resend that the fork has kept, and its caller must not be told that it failed. */
+async function answeredByItsKey(
+  cluster: Cluster,
+  request: Append,
+  convert: Convert<Append>,
+  refusal: AppendResult,
+  deadline: Deadline,
+): Promise<AppendResult> {
+  const { key } = request;
+  try {
+    const { committed, declined } = await ask(cluster, wire.Store.method.lookUp, { key }, deadline);
+    if (!committed && !declined) return refusal;
+  } catch (error) {
+    const isFinal = error instanceof InvalidError || refusal.kind === "unknown";
+    return isFinal ? refusal : { kind: "refused", key, message: deadline.reason };
+  }
+  const usedIn = cluster.pin.history;
+  const plain = { ...request, condition: request.condition.map((clause) => ({ ...clause, after: 0n })) };
+  const resend: Convert<Append> = (lineage) => (lineage.history === usedIn ? plain : convert(lineage));
+  const result = await settle(cluster, wire.Store.method.append, key, resend, deadline);
+  const isSettled = result.kind === "committed" || result.kind === "declined";
+  return refusal.kind === "unknown" && !isSettled ? refusal : result;
 }
 
 export function abandon(cluster: Cluster, key: string, deadline: Deadline): Promise<AbandonResult> {
-  return settle(cluster, wire.Store.method.abandon, { key }, deadline) as Promise<AbandonResult>;
+  return settle(cluster, wire.Store.method.abandon, key, () => ({ key }), deadline) as Promise<AbandonResult>;
 }
 
 export function invalid(key: string, { code, field, message }: InvalidError): Invalid {
@@ -50,13 +84,10 @@ function reach({ answer }: wire.AppendResult): bigint | undefined {
 async function settle<I extends DescMessage>(
   cluster: Cluster,
   method: Method<I, typeof wire.AppendResultSchema>,
-  request: MessageInitShape<I> & { key: string },
+  key: string,
+  convert: Convert<MessageInitShape<I>>,
   deadline: Deadline,
-  whose: Whose = [],
 ): Promise<AppendResult> {
-  const { key } = request;
-  const madeIn = cluster.pin.historyOfACall;
-  const positions = typeof whose === "string" ? [] : whose;
   // Once an attempt may have reached the log, no refusal of a later one proves anything.
   let inDoubt = false;
   let avoided: Node | undefined;
@@ -69,13 +100,16 @@ async function settle<I extends DescMessage>(
 
   for (let failures = 0; ; failures++) {
     let node: Node | undefined;
+    let request: MessageInitShape<I> | undefined;
     try {
       node = await cluster.choose(deadline, home, avoided);
-      cluster.pin.admitCall(madeIn, positions);
+      cluster.pin.admitCall();
+      request = node && convert(cluster.pin.lineage);
     } catch (denial) {
       return turnedAway(denial as InvalidError);
     }
-    if (!node || deadline.passed) return { kind: inDoubt ? "unknown" : "refused", key, message: deadline.reason };
+    if (!node || !request || deadline.passed)
+      return { kind: inDoubt ? "unknown" : "refused", key, message: deadline.reason };
 
     let answer: wire.AppendResult["answer"];
     try {
@@ -93,12 +127,12 @@ async function settle<I extends DescMessage>(
     let pause = 0;
     switch (answer.case) {
       case "committed":
-        return decode.committed(key, answer.value);
+        return decode.committed(key, answer.value, cluster.pin.cursors);
       case "declined":
-        return decode.declined(key, answer.value);
+        return decode.declined(key, answer.value, cluster.pin.cursors);
       case "conflict": {
         const { clause, position } = answer.value.cause.value as wire.BrokenClause;
-        return { kind: "conflict", key, clause, position: Number(position) };
+        return { kind: "conflict", key, clause, ...decode.place(position, cluster.pin.cursors) };
       }
       case "invalid":
         if (answer.value.kind !== wire.Invalid_Kind.OTHER_HISTORY) return turnedAway(decode.invalid(answer.value));

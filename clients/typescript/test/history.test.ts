@@ -73,7 +73,7 @@ test("among events that no disk proves committed, a client carries on and a read
   pin.follow(create(NodeStatusSchema, { ready: true, history: NEW, ancestors: [parent] }));
   assert.equal(pin.history, NEW);
   assert.throws(() => {
-    pin.admitReader(HISTORY, 5n);
+    pin.lineage.requireKept(HISTORY, 5n);
   }, stopped);
 });
 
@@ -149,7 +149,7 @@ test("an append that is turned away is not in doubt, though the client has moved
 });
 
 test("stored positions are judged in the history that the client was given", async (t) => {
-  const script = { read: [{ head: 5n, matches: [{}] }], subscribe: [[{ through: 5n }, HANG]] };
+  const script = { read: [{ head: 5n, matches: [{}] }], lookUp: [{}], subscribe: [[{ through: 5n }, HANG]] };
   const { kestrel, status } = await scripted(t, script, { history: HISTORY });
   Object.assign(status, forked(2n, EVERYONE));
   await assert.rejects(kestrel.read([], { after: 3 }), stopped);
@@ -170,15 +170,15 @@ test("a late answer of the old history is dropped", () => {
   assert.deepEqual([pin.history, pin.lastSeen], [NEW, 0n]);
 });
 
-test("a client that was idle until after a vouch takes positions of the new history", () => {
+test("a client that was idle until after a vouch takes cursors of the new history", () => {
   const pin = new Pin(undefined);
   pin.follow({ ready: true, history: HISTORY, ancestors: [] } as unknown as Parameters<Pin["follow"]>[0]);
   pin.follow({ ready: true, ...forked(2n, EVERYONE) } as Parameters<Pin["follow"]>[0]);
-  assert.equal(pin.historyOfACall, NEW);
+  assert.equal(pin.lineage.positionOf("after", BigInt(pin.cursors.of(3n))), 3n);
 });
 
 test("a client that was given an earlier history takes back its own positions if their history is named", async (t) => {
-  const script = { read: [{ head: 5n, matches: [{}] }], append: [committed], subscribe: [[{ through: 6n }, HANG]] };
+  const script = { read: [{ head: 5n, matches: [{}] }], append: [committed], lookUp: [{}] };
   const { kestrel, status } = await scripted(t, script, { history: HISTORY });
   Object.assign(status, forked(2n, EVERYONE));
   const { head } = await kestrel.read([]);
@@ -189,21 +189,19 @@ test("a client that was given an earlier history takes back its own positions if
 });
 
 test("a call that names the history of a stored position is judged on any client", async (t) => {
-  const { kestrel, status } = await scripted(t, { append: [committed] });
+  const { kestrel, status } = await scripted(t, { append: [committed], lookUp: [{}] });
   Object.assign(status, forked(2n, EVERYONE));
   const sell = async (after: number) =>
     (await kestrel.append(sale, { condition: { query: [], after }, history: HISTORY })).kind;
   assert.deepEqual([await sell(2), await sell(3)], ["committed", "invalid"]);
 });
 
-test("a client that was given an earlier history takes back its own head", async (t) => {
+test("a client that was given an earlier history takes back the cursor of its own head", async (t) => {
   const script = { read: [{ head: 5n, matches: [{}] }], append: [committed] };
   const { kestrel, status } = await scripted(t, script, { history: HISTORY });
   Object.assign(status, forked(2n, EVERYONE));
-  const { head } = await kestrel.read([]);
-  const { kind } = await kestrel.append(sale, { condition: { query: [], after: head } });
-  if (kind === "invalid") t.todo("expected failure: a number cannot say which history it is of");
-  else assert.equal(kind, "committed");
+  const { cursor } = await kestrel.read([]);
+  assert.equal((await kestrel.append(sale, { condition: { query: [], after: cursor } })).kind, "committed");
 });
 
 test("its refusal says how a call names the history of such a position", async (t) => {

@@ -13,8 +13,8 @@ function reply(id: number, answer: Json): void {
 }
 
 function describeEvent(event: StoredEvent): Json {
-  const { position, type, tags, amounts, lastOfAppend, writer = "" } = event;
-  return { position, type, tags, data: event.text(), amounts, lastOfAppend, writer };
+  const { position, cursor, type, tags, amounts, lastOfAppend, writer = "" } = event;
+  return { position, cursor, type, tags, data: event.text(), amounts, lastOfAppend, writer };
 }
 
 function describe(result: AppendResult | Outcome<string>, success = "committed"): Json {
@@ -80,6 +80,7 @@ async function run(command: Json): Promise<Json | undefined> {
     }
     case "append": {
       const condition = command.condition.map((clause: Json) => ({ ...clause, query: clause.query.items }));
+      if (command.afterARead) condition.push({ query: [], after: (await kestrel.count([])).cursor });
       const limits = command.limits.map(({ taken, returned, atMost, sum }: Json) => ({
         taken: taken.items,
         returned: returned?.items,
@@ -94,12 +95,12 @@ async function run(command: Json): Promise<Json | undefined> {
     case "abandon":
       return describe(await kestrel.abandon(key, { timeout }));
     case "read": {
-      const { events, head } = await kestrel.read(command.query.items, {
+      const { events, head, cursor } = await kestrel.read(command.query.items, {
         after,
         consistency: command.consistency,
         timeout,
       });
-      return { answer: "events", events: events.map(describeEvent), head };
+      return { answer: "events", events: events.map(describeEvent), head, cursor };
     }
     case "sum":
       return { answer: "sum", sum: String((await kestrel.sum(command.query.items, { timeout })).sum) };
@@ -108,12 +109,21 @@ async function run(command: Json): Promise<Json | undefined> {
     case "number":
       return describe(await number(command), "accepted");
     case "subscribe":
-      for await (const event of kestrel.subscribe(command.query.items, { after, history: command.history })) {
+      for await (const event of kestrel.subscribe(command.query.items, {
+        after,
+        history: command.history,
+        term: command.term,
+      })) {
         reply(command.id, { answer: "event", ...describeEvent(event) });
       }
       return undefined;
     case "state":
-      return { answer: "state", history: kestrel.history ?? null, lastSeen: kestrel.lastSeen };
+      return {
+        answer: "state",
+        history: kestrel.history ?? null,
+        lastSeen: kestrel.lastSeen,
+        term: kestrel.lastSeenTerm,
+      };
     default:
       throw new Error(`unknown op ${command.op}`);
   }
