@@ -56,9 +56,7 @@ final class History implements Pages {
         for (StoredEvent event : events) entries.add(translation.toAxon(event));
 
         if (result.first().truncated()) {
-            rest = rest.after(
-                            translation.ownPosition(events.getLast().position().value()))
-                    .before(Position.of(head.value() + 1));
+            rest = rest.after(events.getLast().position()).before(head.next());
             return new Page(entries, false);
         }
         ConsistencyMarker marker = translation.marker(head);

@@ -13,7 +13,7 @@ import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
 import org.jspecify.annotations.Nullable;
 
-/** The position of the last event seen, and the history in which it means that. A later history may have other events up to there. */
+/** The cursor of the last event seen, with its position and history. A later history may have other events up to there. */
 public final class KestrelConsistencyMarker extends GlobalIndexConsistencyMarker {
     /** @param term of an entry that was committed at or after the position, or 0. It proves that a vouch has kept that position. */
     public record Seen(UUID history, long position, long term) {}
@@ -80,6 +80,6 @@ public final class KestrelConsistencyMarker extends GlobalIndexConsistencyMarker
 
     @Override
     public String toString() {
-        return "position " + getGlobalIndex() + " of history " + histories();
+        return "cursor " + getGlobalIndex() + " of history " + histories();
     }
 }

@@ -2,7 +2,6 @@ package io.kestrel.axon;
 
 import io.kestrel.client.AsyncClient;
 import io.kestrel.client.KestrelClient;
-import io.kestrel.client.Subscription;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
@@ -34,8 +33,8 @@ import org.axonframework.messaging.eventstreaming.StreamingCondition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores Axon's events in Kestrel. A tracking token and a consistency marker both hold a Kestrel position: that of the
- * last event that has been seen.
+ * Stores Axon's events in Kestrel. A tracking token and a consistency marker both hold the cursor of the last event that has
+ * been seen, so every plain number that Axon keeps is a cursor.
  */
 public final class KestrelEventStorageEngine implements EventStorageEngine {
     /** Axon runs handlers wherever a future completes. They may block, which the client's event loop must not. */
@@ -92,14 +91,7 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
     public MessageStream<EventMessage> stream(StreamingCondition condition, @Nullable ProcessingContext context) {
         Query query = Translation.query(condition.criteria());
         return PagedStream.of(new LiveEvents(
-                positionOf(condition.position()).thenApply(after -> subscribe(query, after)), translation));
-    }
-
-    /** A token that names a history has been found valid in the client's present one. */
-    private Subscription subscribe(Query query, Position after) {
-        return client.history()
-                .map(history -> client.subscribe(query, after, history))
-                .orElseGet(() -> client.subscribe(query, after));
+                positionOf(condition.position()).thenApply(after -> client.subscribe(query, after)), translation));
     }
 
     @Override
@@ -151,14 +143,13 @@ public final class KestrelEventStorageEngine implements EventStorageEngine {
             head.exceptionally(failure -> Position.START).join();
             return head;
         }
-        long position = token == null ? 0 : token.position().orElse(0);
-        Position after = Position.of(Math.max(0, position));
+        long cursor = token == null ? 0 : token.position().orElse(0);
         if (token == null || !(WrappedToken.unwrapLowerBound(token) instanceof KestrelTrackingToken own))
-            return CompletableFuture.completedFuture(after);
+            return CompletableFuture.completedFuture(Position.of(Math.max(0, cursor)));
         return client.read(Read.of().with(Consistency.ANY))
                 .thenApplyAsync(
                         answered -> {
-                            translation.requireValid(own);
+                            Position after = translation.requireValid(own);
                             if (WrappedToken.unwrapUpperBound(token) instanceof KestrelTrackingToken upper)
                                 translation.requireValid(upper);
                             return after;

@@ -18,7 +18,7 @@ import org.axonframework.messaging.eventhandling.processing.streaming.token.Trac
 import org.jspecify.annotations.Nullable;
 
 /**
- * The position of the last event seen, and the history in which it means that. In a later history the same position may
+ * The cursor of the last event seen, and its history. In a later history the same position may
  * hold another event, so the engine streams from a token of an earlier one only if the cluster allows its readers that.
  *
  * <p>When a processor is reset, Axon compares its old token with the new ones, to tell replays from new events. Across
@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     private final UUID history;
+
+    /** The position of that cursor, by which tokens of two histories are compared. */
+    private final long place;
+
     private final long term;
     private final Map<UUID, Long> forks;
 
@@ -35,6 +39,7 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     /** Axon opens one stream for all segments, from their lower bound. These are the tokens of the furthest, by history. */
     private final transient @Nullable Map<UUID, KestrelTrackingToken> furthest;
 
+    /** @param globalIndex a cursor, or a position of that history */
     public KestrelTrackingToken(UUID history, long globalIndex) {
         this(history, globalIndex, null, null, null);
     }
@@ -57,7 +62,8 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
             Map<UUID, Long> forks,
             @Nullable Ancestry ancestry,
             @Nullable Map<UUID, KestrelTrackingToken> furthest) {
-        super(globalIndex);
+        super(Forks.cursorOf(history, forks, globalIndex));
+        this.place = Forks.positionOf(history, forks, globalIndex);
         this.history = Objects.requireNonNull(history);
         this.term = term;
         this.forks = Map.copyOf(forks);
@@ -79,6 +85,10 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         return forks;
     }
 
+    long place() {
+        return place;
+    }
+
     /** Each token whose position must still mean the same, if a stream is to begin at this one. */
     Map<UUID, KestrelTrackingToken> checkpoints() {
         return furthest == null ? Map.of(history, this) : furthest;
@@ -91,17 +101,16 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     /** @throws EventStoreException if the two histories have no fork point, or this token may not carry on without a reset */
     @Override
     public boolean covers(@Nullable TrackingToken other) {
-        if (!(other instanceof KestrelTrackingToken token)
-                || token.history.equals(history)
-                || Math.min(getGlobalIndex(), token.getGlobalIndex()) <= 0
-                || (ancestry == null && token.ancestry == null)) return super.covers(other);
-        if (placeOf(token).orElse(null) instanceof Long theirs) return getGlobalIndex() >= theirs;
+        if (!(other instanceof KestrelTrackingToken token) || token.history.equals(history)) return super.covers(other);
+        if (Math.min(place, token.place) <= 0 || (ancestry == null && token.ancestry == null))
+            return place >= token.place;
+        if (placeOf(token).orElse(null) instanceof Long theirs) return place >= theirs;
         if (token.placeOf(this).orElse(null) instanceof Long own) {
             // Axon shows the engine no token while any segment is at its start, so this is the only check of the
             // others.
             if (!isAskedAsTheTokenAtAReset())
                 Objects.requireNonNull(token.ancestry).requireValid(this, token.history);
-            return own >= token.getGlobalIndex();
+            return own >= token.place;
         }
         throw new EventStoreException(
                 "No fork point is known between %s and %s, so replays cannot be told from new events. Reset the processor from a token of the new history, at its old position or at the last that was kept, whichever is lower. See docs/integrations.md."
@@ -121,7 +130,7 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     /** How far into this token's history the reader of a related history's token has seen. */
     private Optional<Long> placeOf(KestrelTrackingToken other) {
         if (ancestry == null) return Optional.empty();
-        long seen = other.getGlobalIndex();
+        long seen = other.place;
         Optional<Long> inAnAncestor = keptOf(ancestry, other.history, seen, other.term);
         // The token of a running engine is not the one that was left behind.
         if (inAnAncestor.isPresent() || other.ancestry != null) return inAnAncestor;
@@ -141,9 +150,9 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         if (!(other instanceof KestrelTrackingToken token)) return super.lowerBound(other);
         Map<UUID, KestrelTrackingToken> both = new HashMap<>(checkpoints());
         token.checkpoints().forEach((id, theirs) -> both.merge(id, theirs, maxBy(naturalOrder())));
-        KestrelTrackingToken lower = token.getGlobalIndex() < getGlobalIndex() ? token : this;
+        KestrelTrackingToken lower = token.place < place ? token : this;
         return new KestrelTrackingToken(
-                lower.history, lower.getGlobalIndex(), lower.term, lower.forks, lower.ancestry, Map.copyOf(both));
+                lower.history, lower.place, lower.term, lower.forks, lower.ancestry, Map.copyOf(both));
     }
 
     /** Axon moves each half of a merged segment on by this. A half that is further only by what was lost must not stay behind. */
@@ -152,16 +161,15 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
         if (!(other instanceof KestrelTrackingToken token) || token.history.equals(history))
             return super.upperBound(other);
         if (!covers(token)) return token;
-        long kept = token.placeOf(this).orElse(getGlobalIndex());
-        return kept < getGlobalIndex()
+        long kept = token.placeOf(this).orElse(place);
+        return kept < place
                 ? new KestrelTrackingToken(token.history, kept, 0, token.forks, token.ancestry, null)
                 : this;
     }
 
     @Override
     public KestrelTrackingToken offsetBy(int offset) {
-        return new KestrelTrackingToken(
-                history, getGlobalIndex() + offset, offset > 0 ? 0 : term, forks, ancestry, null);
+        return new KestrelTrackingToken(history, place + offset, offset > 0 ? 0 : term, forks, ancestry, null);
     }
 
     /** A bound that takes in a further checkpoint differs, so that Axon opens its stream again, and the engine checks it. */
@@ -180,6 +188,6 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
 
     @Override
     public String toString() {
-        return "position " + getGlobalIndex() + " of history " + history;
+        return "position " + place + " of history " + history;
     }
 }

@@ -6,12 +6,11 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
-import io.kestrel.model.Position;
+import io.kestrel.model.Query;
 import io.kestrel.model.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,7 +19,6 @@ import org.axonframework.eventsourcing.eventstore.AppendEventsTransactionRejecte
 import org.axonframework.eventsourcing.eventstore.ConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.EventStorageEngine;
 import org.axonframework.eventsourcing.eventstore.EventStoreException;
-import org.axonframework.eventsourcing.eventstore.GlobalIndexConsistencyMarker;
 import org.axonframework.eventsourcing.eventstore.TaggedEventMessage;
 import org.axonframework.messaging.core.unitofwork.ProcessingContext;
 import org.axonframework.messaging.core.unitofwork.ProcessingLifecycle.DefaultPhases;
@@ -38,7 +36,9 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
     private final List<TaggedEventMessage<?>> events;
 
     private final ConsistencyMarker marker;
-    private final @Nullable Clause clause;
+
+    /** Null if there is no condition. */
+    private final @Nullable Query query;
 
     /** What those handlers read, after Axon has made the condition, and how many events there were by then. */
     private final Map<History, Integer> lateReads = new ConcurrentHashMap<>();
@@ -57,10 +57,7 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
         this.translation = translation;
         this.events = events;
         this.marker = condition.consistencyMarker();
-        long after = Math.max(0, GlobalIndexConsistencyMarker.position(marker));
-        this.clause = marker.equals(ConsistencyMarker.INFINITY)
-                ? null
-                : Clause.noneAfter(Translation.query(condition.criteria()), Position.of(after));
+        this.query = marker.equals(ConsistencyMarker.INFINITY) ? null : Translation.query(condition.criteria());
     }
 
     void dependOn(History read) {
@@ -112,25 +109,21 @@ final class Transaction implements EventStorageEngine.AppendTransaction<Consiste
                 if (translated.size() > eventsBefore) read.stillHolds().ifPresent(late::add);
             });
             Append append = Append.of(translated);
-            CompletableFuture<AsyncClient> sender = clause == null
-                    ? CompletableFuture.completedFuture(client)
-                    : translation.markerCheck().clientFor(marker, clause);
-            return sender.thenCompose(checked ->
-                            checked.append(append.onlyIf(checkedCondition()).onlyIf(new Condition(late))))
+            return appendOnTheMarker(append, new Condition(late))
                     .thenApplyAsync(result -> markerOf(result, append.key()), KestrelEventStorageEngine.HANDLERS);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
-    /** A client that was given an earlier history takes a plain marker for one of that. */
-    private Condition checkedCondition() {
-        if (clause == null) return Condition.NONE;
-        Position after =
-                marker instanceof KestrelConsistencyMarker && client.history().orElse(null) instanceof UUID history
-                        ? client.positionIn(history, clause.after())
-                        : clause.after();
-        return Condition.of(Clause.noneAfter(clause.query(), after));
+    private CompletableFuture<AppendResult> appendOnTheMarker(Append append, Condition late) {
+        if (!(query instanceof Query guarded)) return client.append(append.onlyIf(late));
+        return translation
+                .markerCheck()
+                .check(marker)
+                .thenCompose(checked -> checked.sender()
+                        .append(append.onlyIf(Clause.noneAfter(guarded, checked.after()))
+                                .onlyIf(late)));
     }
 
     @Override

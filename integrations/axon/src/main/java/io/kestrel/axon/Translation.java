@@ -85,7 +85,7 @@ final class Translation {
         Map<String, @Nullable String> metadata = new HashMap<>(event.metadata());
         String id = orElse(
                 metadata.remove(ID),
-                Objects.toString(event.id(), "kestrel-" + stored.position().value()));
+                Objects.toString(event.id(), "kestrel-" + stored.position().cursor()));
         String version = orElse(metadata.remove(VERSION), MessageType.DEFAULT_VERSION);
         String time = metadata.remove(TIME);
         if (metadata.remove(NULLS) instanceof String nulls)
@@ -105,6 +105,8 @@ final class Translation {
         Map<UUID, Long> forks = new HashMap<>();
         for (Ancestor ancestor : client.ancestors())
             forks.put(ancestor.history(), ancestor.sharedThrough().value());
+        // The client has moved on between the two questions.
+        if (forks.containsKey(history)) return token(lastSeen);
         return new KestrelTrackingToken(history, lastSeen.value(), client.termIn(history), forks, ancestry, null);
     }
 
@@ -112,7 +114,7 @@ final class Translation {
     ConsistencyMarker marker(Position lastSeen) {
         UUID history = client.history().orElseThrow();
         return new KestrelConsistencyMarker(
-                lastSeen.value(),
+                client.positionIn(history, lastSeen).cursor(),
                 List.of(new KestrelConsistencyMarker.Seen(history, lastSeen.value(), client.termIn(history))));
     }
 
@@ -120,18 +122,16 @@ final class Translation {
         return new MarkerCheck(client, ancestry);
     }
 
-    /** For a number that has come from this client's answers, and not from storage. */
+    /** For a position that lies no further than this client has seen. */
     Position ownPosition(long value) {
-        Position position = Position.of(value);
-        if (position.isAfter(client.lastSeen())) return position;
-        return client.history()
-                .map(history -> client.positionIn(history, position))
-                .orElse(position);
+        return client.positionIn(client.history().orElseThrow(), Position.of(value));
     }
 
     /** May block. Throws unless the token's reader may carry on in the history that a node has answered from. */
-    void requireValid(KestrelTrackingToken token) {
-        ancestry.requireValid(token, client.history().orElseThrow());
+    Position requireValid(KestrelTrackingToken token) {
+        UUID history = client.history().orElseThrow();
+        ancestry.requireValid(token, history);
+        return client.positionIn(history, Position.of(Math.max(0, token.place())));
     }
 
     private static String orElse(@Nullable String given, String otherwise) {

@@ -52,6 +52,7 @@ import org.axonframework.messaging.eventhandling.EventMessage;
 import org.axonframework.messaging.eventhandling.GenericEventMessage;
 import org.axonframework.messaging.eventhandling.SimpleEventBus;
 import org.axonframework.messaging.eventhandling.conversion.EventConverter;
+import org.axonframework.messaging.eventhandling.processing.streaming.token.GlobalSequenceTrackingToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.MergedTrackingToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.ReplayToken;
 import org.axonframework.messaging.eventhandling.processing.streaming.token.TrackingToken;
@@ -384,7 +385,7 @@ class EngineTest {
             }
             var onlyItsNumber = new GlobalIndexConsistencyMarker(GlobalIndexConsistencyMarker.position(ofARead));
             assertThatThrownBy(() -> append(there, stillFree.withMarker(onlyItsNumber), sale))
-                    .hasMessageContaining("names no history");
+                    .hasMessageContaining("is no cursor");
 
             append(there, stillFree.withMarker(sold), List.of(event("Refunded", seat)));
             append(
@@ -393,6 +394,86 @@ class EngineTest {
                             .withMarker(kept),
                     sale);
         }
+    }
+
+    @Test
+    void everyPlainNumberIsACursorThroughTwoRestores() throws IOException {
+        append(AppendCondition.none(), List.of(event("First", seat)));
+        try (ThreeNodes second = nodes.restored(true)) {
+            long kept = numberOf(append(second.engine(), AppendCondition.none(), List.of(event("Second", seat))));
+            long lostEarly = numberOf(append(AppendCondition.none(), List.of(event("Lost", seat))));
+            TrackingToken ofTheSecond = stored(tokensOf(second.engine(), 2).getLast());
+            try (ThreeNodes third = second.restored(true)) {
+                long lost = numberOf(append(second.engine(), AppendCondition.none(), List.of(event("Lost", seat))));
+                EventStorageEngine there = third.engine();
+                long last = numberOf(append(there, AppendCondition.none(), List.of(event("Third", seat))));
+
+                for (long number : List.of(lostEarly, lost)) {
+                    assertThatThrownBy(() -> firstOf(third, new GlobalSequenceTrackingToken(number)))
+                            .hasMessageContaining("is no cursor");
+                    assertThatThrownBy(() -> sourcedAfter(there, number)).hasMessageContaining("is no cursor");
+                    assertThatThrownBy(() -> sellAfter(there, number)).hasMessageContaining("is no cursor");
+                }
+                assertThat(ofTheSecond.position()).hasValue(kept);
+                for (TrackingToken token : List.of(ofTheSecond, new GlobalSequenceTrackingToken(kept))) {
+                    MessageStream.Entry<EventMessage> next = firstOf(third, token);
+                    TrackingToken ofTheThird = Objects.requireNonNull(next.getResource(TrackingToken.RESOURCE_KEY));
+                    assertThat(ofTheThird.position()).hasValue(last);
+                    assertThat(token.covers(ofTheThird)).isFalse();
+                    assertThat(ofTheThird.covers(token)).isTrue();
+                }
+                assertThat(sourcedAfter(there, kept).type().name()).isEqualTo("Third");
+                assertThatThrownBy(() -> sellAfter(there, kept))
+                        .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+                sellAfter(there, last);
+                assertThat(there.tokenAt(Instant.now().plusSeconds(3_600), null)
+                                .join()
+                                .position())
+                        .hasValue(last + 1);
+            }
+        }
+    }
+
+    /** The previous release's engine stores positions, also beyond a fork whose cursors jump. */
+    @Test
+    void aTokenAndAMarkerWithAPositionStillResumeBeyondAFork() throws IOException {
+        append(AppendCondition.none(), List.of(event("First", seat)));
+        try (ThreeNodes restored = nodes.restored(true)) {
+            EventStorageEngine there = restored.engine();
+            append(there, AppendCondition.none(), List.of(event("Second", seat), event("Third", seat)));
+            UUID history = restored.client().history().orElseThrow();
+            long third = restored.client().lastSeen().value();
+            String json =
+                    """
+                    {"history":"%s","globalIndex":%d,"term":0,"forks":{"%s":%d}}""".formatted(history, third - 1, nodes.client().history().orElseThrow(), third - 2);
+            TrackingToken token = new JacksonConverter().convert(json.getBytes(UTF_8), KestrelTrackingToken.class);
+
+            assertThat(token).isEqualTo(tokensOf(there, 2).getLast());
+            assertThat(firstOf(restored, token).message().type().name()).isEqualTo("Third");
+            var marker =
+                    new KestrelConsistencyMarker(third, List.of(new KestrelConsistencyMarker.Seen(history, third, 0)));
+            AppendCondition stillFree = AppendCondition.withCriteria(ofSeat).withMarker(marker);
+            append(there, stillFree, List.of(event("Sold", seat)));
+            assertThatThrownBy(() -> append(there, stillFree, List.of(event("Sold", seat))))
+                    .hasCauseInstanceOf(AppendEventsTransactionRejectedException.class);
+        }
+    }
+
+    private static long numberOf(ConsistencyMarker marker) {
+        return GlobalIndexConsistencyMarker.position(marker);
+    }
+
+    /** As from a snapshot. */
+    private EventMessage sourcedAfter(EventStorageEngine source, long number) {
+        var condition = SourcingCondition.conditionFor(new GlobalIndexConsistencyMarker(number).position(), ofSeat);
+        return all(FluxUtils.of(source.source(condition, null))).getFirst().message();
+    }
+
+    private void sellAfter(EventStorageEngine to, long number) {
+        append(
+                to,
+                AppendCondition.withCriteria(ofSeat).withMarker(new GlobalIndexConsistencyMarker(number)),
+                List.of(event("Sold", seat)));
     }
 
     @Test

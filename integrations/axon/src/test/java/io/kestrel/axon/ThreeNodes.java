@@ -8,6 +8,7 @@ import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.BackupRestorer;
@@ -60,7 +61,14 @@ record ThreeNodes(LocalCluster cluster, KestrelClient client) implements AutoClo
                         }
                         more = !page.isEmpty();
                     }
-                    restorer.finish(history, null, parentDead);
+                    byte[] lineage = client.admin()
+                            .batchesAfter(
+                                    history,
+                                    head.writeTo(ByteBuffer.allocate(ChainHead.BYTES))
+                                            .array(),
+                                    true)
+                            .lineage();
+                    restorer.finish(history, lineage.length == 0 ? null : Lineage.parse(lineage), parentDead);
                 }
             }
             empty.save();
