@@ -156,6 +156,7 @@ public final class KafkaRelay implements ConsumerWorker.Handler {
         Event event = stored.event();
         var record = new ProducerRecord<>(topic, keyOf(event), event.data().sharedArray());
         record.headers()
+                .add("kestrel-cursor", utf8(Long.toString(stored.position().cursor())))
                 .add("kestrel-history", utf8(historyOf(stored.position()).toString()))
                 .add("kestrel-position", utf8(Long.toString(stored.position().value())))
                 .add("kestrel-type", utf8(event.type()));

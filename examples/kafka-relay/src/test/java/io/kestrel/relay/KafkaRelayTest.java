@@ -276,7 +276,7 @@ class KafkaRelayTest {
         }
     }
 
-    /** As the README tells a reader to: it drops a record that is not beyond the last with its key and history. */
+    /** As the README tells a reader to: it drops a record that is not beyond the last with its key. */
     private Map<String, List<String>> readTopic() {
         Map<String, List<String>> read = new HashMap<>();
         Map<String, Long> reached = new HashMap<>();
@@ -290,13 +290,10 @@ class KafkaRelayTest {
             while (partitions.stream()
                     .anyMatch(partition -> reader.position(partition) < Objects.requireNonNull(ends.get(partition)))) {
                 for (var record : reader.poll(Duration.ofSeconds(1))) {
-                    long position = Long.parseLong(new String(
-                            record.headers().lastHeader("kestrel-position").value(), StandardCharsets.UTF_8));
-                    String origin = record.key();
-                    for (var history : record.headers().headers("kestrel-history"))
-                        origin += new String(history.value(), StandardCharsets.UTF_8);
-                    if (position <= reached.getOrDefault(origin, 0L)) continue;
-                    reached.put(origin, position);
+                    long cursor = Long.parseLong(new String(
+                            record.headers().lastHeader("kestrel-cursor").value(), StandardCharsets.UTF_8));
+                    if (cursor <= reached.getOrDefault(record.key(), 0L)) continue;
+                    reached.put(record.key(), cursor);
                     read.computeIfAbsent(record.key(), _ -> new ArrayList<>()).add(record.value());
                 }
             }

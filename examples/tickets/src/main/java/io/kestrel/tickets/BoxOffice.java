@@ -106,9 +106,10 @@ public final class BoxOffice {
         return client.decide(take(order, TicketEvents.sold(order)));
     }
 
-    /** What to keep of a step that has committed through this office, for the step after it. */
+    /** What to keep of a step that has committed through this office, for the step after it. {@code last} may be a cursor. */
     public Booking booking(Order order, Position last) {
-        return new Booking(order, client.history().orElseThrow(), last);
+        UUID history = client.history().orElseThrow();
+        return new Booking(order, history, client.positionOf(last).orElseThrow());
     }
 
     /** Conflicts if the hold has already been paid for or released. */
@@ -258,7 +259,7 @@ public final class BoxOffice {
         Selection inItsPlace = Selection.events(TicketEvents.stepsOn(
                         TicketEvents.showTag(booking.order().show())))
                 .after(client.positionIn(present, booking.before()))
-                .before(Position.of(booking.at().value() + 1));
+                .before(client.positionIn(present, booking.at()).next());
         return client.read(Read.of(inItsPlace))
                 .thenApply(found -> isAStepOf(booking.order(), found.first().events()));
     }

@@ -27,7 +27,7 @@ public record KestrelProperties(
         // Its cost was measured only together with that of TLS. See journal/security.md.
         @Nullable String token,
         // This makes a restore or an accepted loss show also if it happened while the application was down; that gain
-        // has no figure. Off because a new application knows no id yet. Give it whenever you store positions. No
+        // has no figure. Off because a new application knows no id yet. Give it to stop after any loss. No
         // journal entry covers the option; journal/histories.md says why a history changes.
         @Nullable UUID history,
         // This saves each call one round trip between zones. Off because a client cannot tell where it runs. Give it if

@@ -2,7 +2,9 @@ package io.kestrel.views;
 
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Ancestor;
+import io.kestrel.model.Position;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -17,6 +19,16 @@ record Lineage(UUID history, List<Ancestor> ancestors) {
                     || Ancestor.named(now.get().history(), now.get().ancestors())
                             .isEmpty()) return now;
         }
+    }
+
+    /** A position of these checkpoints' history, as a caller gets it. */
+    static Position handOut(KestrelClient client, List<Checkpoints.Row> rows, Position position) {
+        return rows.stream()
+                .map(Checkpoints.Row::history)
+                .filter(Objects::nonNull)
+                .findAny()
+                .map(history -> client.positionIn(history, position))
+                .orElse(position);
     }
 
     /**

@@ -93,7 +93,7 @@ final class Monitor {
         if (lineage.isEmpty()) return false;
         Position position = position();
         // One event early, so that even an idle log has something to deliver.
-        Position after = Position.of(Math.max(0, position.value() - 1));
+        Position after = position.previous();
         try (Subscription probe = client.subscribe(watched, after, lineage.get().history())) {
             Delivery first = probe.nextAsync()
                     .orTimeout(view.lease().toNanos(), NANOSECONDS)
@@ -148,7 +148,7 @@ final class Monitor {
             case LIVE -> last == null ? State.STARTING : State.LIVE;
             case RETIRED -> State.RETIRED;
         };
-        Position position = Checkpoints.lowest(now.checkpoints());
+        Position position = Lineage.handOut(client, now.checkpoints(), Checkpoints.lowest(now.checkpoints()));
         Long dueMillis = last == null ? null : last.firstDueMillis();
         return new ViewStatus(
                 view.name(),
@@ -160,8 +160,11 @@ final class Monitor {
                 now.instances(),
                 now.parked(),
                 now.checkpoints().stream()
-                        .map(row ->
-                                new ViewStatus.Partition(row.partition(), row.position(), row.owner(), row.failure()))
+                        .map(row -> new ViewStatus.Partition(
+                                row.partition(),
+                                Lineage.handOut(client, List.of(row), row.position()),
+                                row.owner(),
+                                row.failure()))
                         .toList(),
                 stop.or(() -> Optional.ofNullable(trouble))
                         .or(() -> otherTrouble)

@@ -21,6 +21,21 @@ import java.util.function.Supplier;
  * @param underWay has each of its transactions while that lasts, so that one which hangs can be given up
  */
 record ParkedRetry(View view, KestrelClient client, Database database, Set<Attempt> underWay) {
+    /** Oldest first, with positions that keep the history of their checkpoints. */
+    List<ParkedEvent> list() throws Exception {
+        return database.reading(sql -> {
+            List<Checkpoints.Row> rows = Checkpoints.of(view).all(sql);
+            return new Parking(view)
+                    .all(sql).stream()
+                            .map(parked -> new ParkedEvent(
+                                    Lineage.handOut(client, rows, parked.position()),
+                                    parked.partition(),
+                                    parked.tag(),
+                                    parked.failure()))
+                            .toList();
+        });
+    }
+
     /** Returns how many were applied. */
     int retryAll() throws Exception {
         Parking parking = new Parking(view);
@@ -43,7 +58,11 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
      * Returns false if no event is parked there. It waits for the owner, who may be parking others behind it. A retry
      * that follows would miss those, and they would hold up their tag.
      */
-    boolean discard(Position position) throws Exception {
+    boolean discard(Position given) throws Exception {
+        Position position = client.positionOf(given).orElseGet(() -> {
+            fromKestrel(() -> client.read(Read.of()));
+            return client.positionOf(given).orElseThrow();
+        });
         Parking parking = new Parking(view);
         return database.transaction(sql -> {
             Optional<ParkedEvent> parked = parking.at(sql, position);
@@ -124,9 +143,9 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
     }
 
     private StoredEvent read(UUID history, Position position) {
-        Position after = client.positionIn(history, Position.of(position.value() - 1));
-        Consistency reached = Consistency.atLeast(client.positionIn(history, position));
-        Selection one = Selection.events(view.query()).after(after).before(Position.of(position.value() + 1));
+        Position at = client.positionIn(history, position);
+        Consistency reached = Consistency.atLeast(at);
+        Selection one = Selection.events(view.query()).after(at.previous()).before(at.next());
         StoredEvent event = fromKestrel(
                 () -> client.read(Read.of(one).with(reached)).first().events().get(0));
         if (!history.equals(history())) throw new BlockedException("the cluster has begun a new history");

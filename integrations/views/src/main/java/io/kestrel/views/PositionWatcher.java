@@ -3,6 +3,7 @@ package io.kestrel.views;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import java.time.Duration;
 import java.util.Optional;
@@ -100,8 +101,16 @@ final class PositionWatcher {
                         history.get().toString(),
                         view.name())
                 .get(0));
-        for (Waiter waiter : waiting)
-            if (!waiter.wanted().isAfter(reached)) waiter.future().complete(reached);
+        for (Waiter waiter : waiting) {
+            try {
+                Optional<Position> wanted = client.positionOf(waiter.wanted());
+                // If the client has moved on meanwhile, the two positions are of different histories.
+                if (wanted.isPresent() && !wanted.get().isAfter(reached) && history.equals(client.history()))
+                    waiter.future().complete(client.positionIn(history.get(), reached));
+            } catch (InvalidRequestException lost) {
+                waiter.future().completeExceptionally(lost);
+            }
+        }
     }
 
     private void cancelAll() {

@@ -106,7 +106,9 @@ public final class RunningView implements AutoCloseable {
      * Waits until readers of the view's tables see every event up to {@code position} that is not parked, whichever instance
      * and version applied it. This is how a caller reads its own write. Returns false if the time ran out first.
      *
+     * @param position a cursor, or a position as a client has handed it out
      * @throws CancellationException if the view is closed
+     * @throws ViewException if a restore or a vouch has lost that position
      */
     public boolean await(Position position, Duration timeout) throws InterruptedException {
         CompletableFuture<Position> reached = reached(position);
@@ -132,7 +134,9 @@ public final class RunningView implements AutoCloseable {
 
     /** This version's parked events, oldest first. */
     public List<ParkedEvent> parked() {
-        return attempt("list the parked events of " + view, () -> database.reading(new Parking(view)::all));
+        return attempt(
+                "list the parked events of " + view,
+                new ParkedRetry(view, client, database, coordinator.retries())::list);
     }
 
     /**

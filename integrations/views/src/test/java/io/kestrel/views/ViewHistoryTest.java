@@ -3,6 +3,7 @@ package io.kestrel.views;
 import static io.kestrel.views.TestCluster.PATIENCE;
 import static io.kestrel.views.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.Main;
 import io.kestrel.cli.local.LocalNode;
@@ -140,6 +141,31 @@ class ViewHistoryTest {
 
         assertThat(running.retryParked()).isEqualTo(1);
         awaitRows(running, database, last, "A1", "A2", "D3");
+    }
+
+    @Test
+    void afterARestoreAViewTakesCursorsAndRefusesALostPosition() throws Exception {
+        startCluster(1);
+        sell("A");
+        backUp();
+        Position lost = sell("A");
+        restore("--parent-dead", "--keep-rules");
+        poison.add("D3");
+        poison.add("A4");
+        Position last = sell("A", "D", "A");
+        TestDatabase database = database("views");
+        RunningView running =
+                closedAfterwards(seats(FailurePolicy.park()).start(closedAfterwards(newClient()), database.pool()));
+
+        awaitRows(running, database, Position.of(last.cursor()), "A1", "A2");
+        assertThat(running.reached(last).join().cursor()).isEqualTo(last.cursor());
+        assertThatThrownBy(() -> running.await(lost, PATIENCE)).hasStackTraceContaining("2 is no cursor");
+        assertThatThrownBy(() -> running.discardParked(Position.of(3))).hasStackTraceContaining("3 is no cursor");
+        List<ParkedEvent> parked = running.parked();
+        assertThat(running.discardParked(parked.getFirst().position())).isTrue();
+        assertThat(running.discardParked(Position.of(parked.getLast().position().cursor())))
+                .isTrue();
+        eventually().until(() -> running.status().position().cursor() == last.cursor());
     }
 
     @Test
