@@ -50,6 +50,8 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             ]
             deadline = datetime.fromtimestamp(c["notAfterMillis"] / 1000, UTC) if "notAfterMillis" in c else None
             condition = [k.Clause(query(e["query"]), e["after"], e["tolerate"]) for e in c["condition"]]
+            if "head" in c:
+                condition.append(k.Clause(k.Query(), c["head"]))
             return client.append(
                 events,
                 condition=condition,
@@ -101,15 +103,22 @@ def answer(command: Json, result: object) -> Json:
     decides = command["op"] in ("buy", "number")
     match result:
         case k.Committed():
-            return {"answer": "accepted" if decides else "committed", **vars(result)}
+            return {"answer": "accepted" if decides else "committed", **vars(result), "cursor": result.cursor}
         case None:
             return {"answer": "declined", "reason": "abandoned"}
         case k.ReadResult(events, head):
-            return {"answer": "events", "events": [answer(command, event) for event in events], "head": head}
+            listed = [answer(command, event) for event in events]
+            return {"answer": "events", "events": listed, "head": head, "cursor": result.cursor}
         case int():
             return {"answer": "sum", "sum": str(result)}
         case k.StoredEvent(position, _, e, last):
-            fields = {"type": e.type, "tags": e.tags, "data": e.data.decode(), "amounts": e.amounts}
+            fields = {
+                "type": e.type,
+                "tags": e.tags,
+                "data": e.data.decode(),
+                "amounts": e.amounts,
+                "cursor": result.cursor,
+            }
             return {"answer": "event", "position": position, **fields, "lastOfAppend": last, "writer": result.writer}
         case k.Conflict():
             return {"answer": "conflict", **vars(result)}
@@ -128,15 +137,21 @@ def answer(command: Json, result: object) -> Json:
         case k.Unknown():
             return {"answer": "unknown", **vars(result)}
         case k.Client() | k.AsyncClient():
-            return {"answer": "state", "history": result.history and str(result.history), "lastSeen": result.last_seen}
+            history = result.history and str(result.history)
+            return {"answer": "state", "history": history, "lastSeen": result.last_seen, "term": result.last_seen_term}
     return {"answer": "error", "message": repr(result)}
 
 
 def run_blocking(client: k.Client, command: Json) -> None:
     try:
+        if "afterARead" in command:
+            command["head"] = client.read().head
         if command["op"] == "subscribe":
             for event in client.subscribe(
-                query(command["query"]), after=command["after"], history=command.get("history")
+                query(command["query"]),
+                after=command["after"],
+                history=command.get("history"),
+                term=command.get("term", 0),
             ):
                 reply(command, answer(command, event))
         else:
@@ -147,9 +162,14 @@ def run_blocking(client: k.Client, command: Json) -> None:
 
 async def run_async(client: k.AsyncClient, command: Json) -> None:
     try:
+        if "afterARead" in command:
+            command["head"] = (await client.read()).head
         if command["op"] == "subscribe":
             async for event in client.subscribe(
-                query(command["query"]), after=command["after"], history=command.get("history")
+                query(command["query"]),
+                after=command["after"],
+                history=command.get("history"),
+                term=command.get("term", 0),
             ):
                 reply(command, answer(command, event))
         else:

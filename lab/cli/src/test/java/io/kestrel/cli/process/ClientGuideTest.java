@@ -65,7 +65,7 @@ class ClientGuideTest extends RealProcessTest {
                 .within(sixEach, "six tickets a fan")
                 .withKey("order-17"));
         try (Subscription sales = client.subscribe(Query.ofTypes("SeatSold"), Position.START)) {
-            Delivery delivery = sales.next(); // events(), and through(): the position to store and resume after
+            Delivery delivery = sales.next(); // events(), and through(), whose cursor() to store and resume after
         }
 
         client.admin()

@@ -82,6 +82,10 @@ final class DrivenClient implements AutoCloseable {
         return subscribe(new Command("subscribe").with("history", history.toString()), query, after);
     }
 
+    Subscribed subscribeWithTerm(Query query, long after, long term) {
+        return subscribe(new Command("subscribe").with("term", term), query, after);
+    }
+
     private Subscribed subscribe(Command command, Query query, long after) {
         var subscribed = new Subscribed(new ConcurrentLinkedQueue<>());
         command.with("query", json(query)).with("after", after);

@@ -12,7 +12,9 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.process.DrivenClient.Reply;
 import io.kestrel.cli.process.DrivenClient.Subscribed;
 import io.kestrel.model.Append;
+import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.nio.file.Path;
@@ -71,8 +73,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             client.append(sale()).expect("committed");
             Subscribed running = client.subscribe(Query.ALL, 0);
             reaches(running, 1);
-            CommandRun.of("backup", backup.toString(), "--connect", named, "--timeout", "120")
-                    .succeeded();
+            backUp(named, backup);
             LocalNode lent = own.allBut(own.leader()).getFirst();
             List<LocalNode> rest = own.allBut(lent);
             lent.kill();
@@ -144,8 +145,9 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             }
             vouchFor(survivors, own);
 
-            client.append(sale()).expect("committed").has("last", 2);
-            client.append(sale()).expect("committed").has("last", 3);
+            long cursor =
+                    client.append(sale()).expect("committed").has("last", 2).number("cursor");
+            client.append(sale()).with("afterARead", true).expect("committed").has("last", 3);
             UUID second = historyOf(own);
             assertThat(second).isNotEqualTo(first);
             client.state().has("history", second);
@@ -158,6 +160,8 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             DrivenClient restarted = clientOf(list);
             reaches(restarted.subscribe(Query.ALL, 1, first), 2, 3);
             isStopped(restarted.subscribe(Query.ALL, 2, first).first());
+            refuses(restarted, 2);
+            reaches(restarted.subscribe(Query.ALL, cursor), 3);
             DrivenClient given = another();
             given.connect(List.of(list)).with("history", first.toString()).expect("connected");
             given.read(Query.ALL).expect("events").has("head", 3);
@@ -171,6 +175,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             for (int tries = 0; tries < 2; tries++)
                 given.number(tag("series"), fan).key(key).expect("accepted").has("last", 4);
             reaches(given.subscribe(Query.ALL, 3, second), 4);
+            given.append(sale()).with("afterARead", true).expect("committed").has("cursor", cursor + 3);
         }
     }
 
@@ -197,6 +202,9 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             List<StoredEvent> log = cluster.at(own.leader(), Direct::wholeLog);
             rush.checkAgainst(log);
             subscription.delivers(log);
+            long lastButOne =
+                    List.copyOf(subscription.replies()).get(log.size() - 2).number("cursor");
+            reaches(client.subscribe(Query.ALL, lastButOne), log.size());
         }
     }
 
@@ -211,6 +219,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             client.append(sale()).expect("committed");
             reaches(subscription, 1);
             List<DrivenClient> witnesses = witnessesOf(own, 1);
+            long term = client.state().number("term");
             own.killAllAndLoseSeals();
             // Or the base might have had time to note that the sale committed.
             for (String file : List.of("checkpoint-a", "checkpoint-b", "log/synced"))
@@ -222,6 +231,10 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
                     .isZero();
             client.append(sale()).expect("committed");
             reaches(subscription, 1, 2);
+            DrivenClient restarted = clientOf(String.join(",", own.addressList()));
+            refuses(restarted, 1);
+            reaches(restarted.subscribeWithTerm(Query.ALL, 1, term), 2);
+            sellAfter(client, 1).expect("conflict").has("position", 2);
             witnesses.forEach(witness -> witness.append(sale()).expect("committed"));
         }
     }
@@ -295,8 +308,7 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             parent = historyOf(own);
             client.connect(List.of(parent + "@" + address)).expect("connected");
             client.append(sale()).expect("committed");
-            CommandRun.of("backup", backup.toString(), "--connect", address, "--timeout", "120")
-                    .succeeded();
+            backUp(address, backup);
             running = client.subscribe(Query.ALL, 0);
             reaches(running, 1);
         }
@@ -317,6 +329,64 @@ abstract class HistoryScenarios extends SlowLinkScenarios {
             isStopped(late.read(Query.ALL).start().join());
             assertThat(rehearsal.leader().awaitReady().head().value()).isEqualTo(1);
         }
+    }
+
+    @Scenario
+    void aCursorNamesOneEventThroughTwoRestores() {
+        ClusterOptions options = singleNode();
+        Path firstBackup = options.dir().resolveSibling(tag("first-backup"));
+        Path secondBackup = options.dir().resolveSibling(tag("second-backup"));
+        String address;
+        try (LocalCluster own = LocalCluster.start(options)) {
+            address = own.leader().spec().grpc();
+            client.connect(List.of(address)).expect("connected");
+            client.append(sale()).expect("committed").has("cursor", 1);
+            backUp(address, firstBackup);
+            client.append(sale()).expect("committed").has("cursor", 2);
+        }
+
+        long kept;
+        long lost;
+        try (var _ = restore(firstBackup, address, "second", "--parent-dead", "--keep-rules")) {
+            DrivenClient seller = clientOf(address);
+            kept = sellAfter(seller, 1).expect("committed").has("last", 2).number("cursor");
+            refuses(seller, 2);
+            backUp(address, secondBackup);
+            lost = sellAfter(clientOf(address), kept).expect("committed").number("cursor");
+        }
+
+        try (var _ = restore(secondBackup, address, "third", "--parent-dead", "--keep-rules")) {
+            DrivenClient seller = clientOf(address);
+            long last =
+                    sellAfter(seller, kept).expect("committed").has("last", 3).number("cursor");
+            refuses(seller, 2);
+            refuses(seller, 3);
+            refuses(seller, lost);
+            sellAfter(seller, kept).expect("conflict").has("position", 3);
+            Reply all = seller.read(Query.ALL).expect("events").has("head", 3).has("cursor", last);
+            assertThat(all.json()
+                            .get("events")
+                            .valueStream()
+                            .map(event -> event.get("cursor").asLong()))
+                    .containsExactly(1L, kept, last);
+            reaches(seller.subscribe(Query.ALL, kept), 3);
+            seller.append(sale()).with("afterARead", true).expect("committed").has("cursor", last + 1);
+        }
+    }
+
+    private void refuses(DrivenClient caller, long lost) {
+        isStopped(sellAfter(caller, lost).start().join());
+        isStopped(caller.read(Query.ALL).with("after", lost).start().join());
+        isStopped(caller.subscribe(Query.ALL, lost).first());
+    }
+
+    private DrivenClient.Command sellAfter(DrivenClient caller, long cursor) {
+        return caller.append(sale()).onlyIf(Clause.noneAfter(ofSeat, Position.of(cursor)));
+    }
+
+    private static void backUp(String addresses, Path to) {
+        CommandRun.of("backup", to.toString(), "--connect", addresses, "--timeout", "120")
+                .succeeded();
     }
 
     private LocalCluster restore(Path backup, String grpc, String name, String... more) {

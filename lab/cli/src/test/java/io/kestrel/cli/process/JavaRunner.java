@@ -80,7 +80,8 @@ final class JavaRunner implements Runner {
             case "state" ->
                 answer("state")
                         .put("history", client.history().map(UUID::toString).orElse(null))
-                        .put("lastSeen", client.lastSeen().value());
+                        .put("lastSeen", client.lastSeen().value())
+                        .put("term", client.lastSeenTerm());
             default -> throw new IllegalStateException("no such command: " + command);
         };
     }
@@ -105,6 +106,9 @@ final class JavaRunner implements Runner {
         for (Clause clause : clauses) append = append.onlyIf(clause);
         for (Limit limit : limits) append = append.within(limit);
         requireSame(append, atOnce);
+        if (command.has("afterARead"))
+            append = append.onlyIf(
+                    Clause.noneAfter(Query.ALL, timed(command).read(Read.of()).head()));
         if (command.has("notAfterMillis"))
             append = append.notAfter(
                     Instant.ofEpochMilli(command.get("notAfterMillis").asLong()));
@@ -117,7 +121,9 @@ final class JavaRunner implements Runner {
         boolean fresh = command.get("consistency").asText().equals("fresh");
         Selection selection = Selection.events(query(command.get("query"))).after(after(command));
         ReadResult result = timed(command).read(Read.of(selection).with(fresh ? Consistency.FRESH : Consistency.ANY));
-        ObjectNode reply = answer("events").put("head", result.head().value());
+        ObjectNode reply = answer("events")
+                .put("head", result.head().value())
+                .put("cursor", result.head().cursor());
         ArrayNode events = reply.putArray("events");
         result.first().events().forEach(event -> events.add(json(event)));
         return reply;
@@ -130,7 +136,7 @@ final class JavaRunner implements Runner {
                         query,
                         after(command),
                         UUID.fromString(command.get("history").asText()))
-                : client.subscribe(query, after(command))) {
+                : client.subscribe(query, after(command), command.path("term").asLong())) {
             while (true) subscription.next().events().forEach(event -> replies.accept(json(event)));
         }
     }
@@ -192,6 +198,7 @@ final class JavaRunner implements Runner {
                 answer("committed")
                         .put("first", committed.first().value())
                         .put("last", committed.last().value())
+                        .put("cursor", committed.last().cursor())
                         .put("duplicate", committed.duplicate());
             case AppendResult.Conflict conflict -> {
                 var broken = (AppendResult.BrokenClause) conflict.cause();
@@ -223,6 +230,7 @@ final class JavaRunner implements Runner {
     private static ObjectNode json(StoredEvent stored) {
         return answer("event")
                 .put("position", stored.position().value())
+                .put("cursor", stored.position().cursor())
                 .put("type", stored.event().type())
                 .put("data", stored.event().data().asText())
                 .put("lastOfAppend", stored.lastOfAppend())
