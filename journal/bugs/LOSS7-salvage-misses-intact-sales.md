@@ -29,3 +29,7 @@ is [read too](salvage-overlooks-what-was-set-aside.md).
 `copy-one-bad-bit-hides-the-rest-of-a-cut` came to say "nothing was cut". It kills both followers and then appends, but a leader now
 writes nothing that [a second voter has not checked](commits-rested-on-one-index.md). Its log had none of the late appends, so nothing was lost.
 The copy in `lab/known-bugs` has five voters, and leaves the leader one follower.
+
+That copy too gave no verdict at times, though five runs in a row on e82adefd had one. It sent its appends by the clock, after killing the majority, and
+looked for the cut at once. It now freezes the majority, waits for each batch to be in the log, and waits for the cut's final name. It shows the bug on
+d09e3105, and passes on e82adefd.

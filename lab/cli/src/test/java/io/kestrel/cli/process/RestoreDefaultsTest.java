@@ -125,6 +125,21 @@ class RestoreDefaultsTest extends PromotionFixture {
         withArchive(replica, "--revive").succeeded();
     }
 
+    @Test
+    void aMarkThatTheRestoreCouldNotMakeIsMadeByItsCluster() throws IOException {
+        start(archivingTo(archiveFolder().toString(), options(1)));
+        committed(client().append(sale("A1", "ada")));
+        loseTheRegion();
+        Path obstacle =
+                Files.createFile(filesIn(archiveFolder(), "/ends/0").getFirst().resolveSibling("-replaced"));
+        restore(archiveFolder().toString(), "restored", "--nodes", "1", "--parent-dead", "--keep-rules");
+        Files.delete(obstacle);
+
+        start(ClusterOptions.in(dir.resolve("restored")).light());
+
+        await("the mark", () -> !filesIn(archiveFolder(), "/ends/-replaced/").isEmpty());
+    }
+
     /** It may have missed a restore, of which no archive need know. */
     @Test
     void norIsOneThatFellSilentBeforeTheLossPromotedUnasked() throws IOException {

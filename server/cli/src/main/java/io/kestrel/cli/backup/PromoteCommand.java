@@ -119,13 +119,14 @@ public final class PromoteCommand implements Runnable {
             if (!rehearsal) requireStopped(promotion.replica().voters());
             if (!rehearsal && !revive && promotion.isSuperseded()) throw givenUp();
             if (!rehearsal) rulesChoice.requireMade();
+            Instant limit = rehearsal || revive ? null : earliestNews();
             try (ObjectStore store = archive == null ? null : archive.open()) {
                 Archive source = store == null ? null : archiveIn(store);
                 if (!rehearsal && !revive && source != null && source.isReplaced()) throw givenUp();
                 ChainHead archived = source == null
                         ? ChainHead.EMPTY
                         : source.log().end().lastListed().chain();
-                if (!rehearsal && !revive) promotion.goOnOnlyIf(own -> requireRecentNews(own, archived));
+                if (limit != null) promotion.goOnOnlyIf(own -> requireNewsSince(limit, own, archived));
                 if (source != null) job.begin("checking the log, and fetching", archived.position());
                 Promotion.Outcome outcome = promotion.run(
                         source, Objects.requireNonNullElse(through, Long.MAX_VALUE), !rehearsal, rules, job::reached);
@@ -151,14 +152,15 @@ public final class PromoteCommand implements Runnable {
                         + "Nothing was changed. Use 'kestrel restore' on the cluster's newest archive. To go back to this history on purpose, add --revive.");
     }
 
+    private Instant earliestNews() {
+        if (lostAt != null) return lostAt.toInstant().minus(LONGEST_SILENCE);
+        throw CommandFailure.invalid(
+                "A replica cannot know how much it has missed. Nothing was changed. Add --lost-at with the time at which the cluster "
+                        + "last served, as in 2027-01-05T09:30:00Z.");
+    }
+
     /** A replica that was down or cut off cannot know what it has missed, even a restore. The operator knows when the cluster ended. */
-    private void requireRecentNews(ChainHead own, ChainHead archived) {
-        if (lostAt == null) {
-            throw CommandFailure.invalid(
-                    "A replica cannot know how much it has missed. Nothing was changed. Add --lost-at with the time at which the cluster "
-                            + "last served, as in 2027-01-05T09:30:00Z.");
-        }
-        Instant limit = lostAt.toInstant().minus(LONGEST_SILENCE);
+    private void requireNewsSince(Instant limit, ChainHead own, ChainHead archived) {
         Instant followed = new FollowedAt(data).read();
         if (followed != null && !followed.isBefore(limit)) return;
         if (Math.max(own.timestampMillis(), archived.timestampMillis()) >= limit.toEpochMilli()) return;

@@ -26,6 +26,7 @@ import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.model.Rule;
 import io.kestrel.node.BackupRestorer;
 import io.kestrel.node.archive.IndexRestorer;
+import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.importing.ImportedRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -151,34 +152,38 @@ public final class RestoreCommand implements Runnable {
                 return;
             }
             Archive archive = Archive.open(store, TIMEOUT);
-            restore(fromArchive(archive));
-            if (parentDead) markReplaced(archive);
+            List<Path> folders = restore(fromArchive(archive));
+            if (parentDead) markReplaced(archive, folders);
         }
     }
 
-    private void markReplaced(Archive archive) {
+    private void markReplaced(Archive archive, List<Path> folders) {
         try {
             archive.markReplaced();
         } catch (IOException | UncheckedIOException | ArchiveException failure) {
+            for (Path folder : folders) ReplacedArchive.remember(folder, place, archive.history());
             output.note(
-                    "The restore is whole, but could not be noted in %s: %s So nothing stops old voters that are started again. Move the folders of all old nodes away."
+                    "The restore is whole, but could not be noted in %s: %s The new voters will try too. Until then nothing stops old voters that are started again, so move their folders away."
                             .formatted(place, ArchiveException.explain(failure)));
         }
     }
 
-    private void restore(Filling filling) throws IOException {
+    /** Returns the data folders. */
+    private List<Path> restore(Filling filling) throws IOException {
         if (data != null) {
             Restored restored = fillAll(List.of(data), filling);
             report(
                     restored,
                     "Do the same on every other voter, start each with a --voters that names them all, and run 'kestrel init' once.");
-            return;
+            return List.of(data);
         }
         try (LocalCluster cluster = newCluster(Objects.requireNonNull(dir))) {
-            Restored restored =
-                    fillAll(cluster.nodes().stream().map(LocalNode::dataDir).toList(), filling);
+            List<Path> folders =
+                    cluster.nodes().stream().map(LocalNode::dataDir).toList();
+            Restored restored = fillAll(folders, filling);
             cluster.save();
             report(restored, "Start the new cluster with 'kestrel up --dir " + dir + "'.");
+            return folders;
         }
     }
 

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Marks the old cluster's archive as replaced, once a promoted cluster has a leader. The promotion itself cannot, since the other
- * founders are promoted with the same archive. So it leaves a file that names the place, and that goes when the mark is made.
+ * founders are promoted with the same archive. So it leaves a file that names the place, and that goes when the mark is made. So does a restore
+ * that could not make the mark.
  */
 public final class ReplacedArchive implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedArchive.class);
@@ -61,7 +62,7 @@ public final class ReplacedArchive implements AutoCloseable {
         } catch (IOException | RuntimeException failure) {
             if (!hasWarned)
                 LOG.warn(
-                        "The promotion cannot be noted in the old archive: {} Empty the folders of the old cluster's other read replicas, so that none is promoted.",
+                        "The old archive cannot be marked as replaced: {} Move the folders of the old cluster's nodes away, so that none serves or is promoted.",
                         ArchiveException.explain(failure));
             hasWarned = true;
             return BETWEEN_TRIES.toNanos();

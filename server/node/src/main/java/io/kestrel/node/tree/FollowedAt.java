@@ -6,6 +6,7 @@ import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -35,7 +36,7 @@ public record FollowedAt(Path folder) {
         try {
             file().write(time.toString().getBytes(UTF_8));
         } catch (UncheckedIOException failure) {
-            if (!Disk.isFull(failure.getCause())) throw failure;
+            if (!(failure.getCause() instanceof IOException cause && Disk.isFull(cause))) throw failure;
         }
     }
 
