@@ -66,7 +66,9 @@ public final class Cursors {
 
     /** @param ancestors of that history, the parent first */
     public static Cursors of(UUID history, List<Ancestor> ancestors) {
-        return ancestors.isEmpty() ? UNFORKED : new Cursors(history, List.copyOf(ancestors));
+        return ancestors.isEmpty() && !HistoryIds.hasParent(history)
+                ? UNFORKED
+                : new Cursors(history, List.copyOf(ancestors));
     }
 
     public static Cursors of(NodeStatus node) {

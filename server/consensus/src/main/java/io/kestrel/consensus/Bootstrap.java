@@ -13,6 +13,7 @@ import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.history.Descent;
 import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.raft.AgreedFormat;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.raft.ConsensusServices;
@@ -68,6 +69,7 @@ final class Bootstrap {
     private static final Duration LINEAGE_LIMIT = Duration.ofSeconds(1);
 
     private static final UUID NOT_DRAWN = new UUID(0, 0);
+    private static final long NO_PARENT = -1;
 
     private enum Step {
         LEAD,
@@ -327,6 +329,7 @@ final class Bootstrap {
                 .text(step == Step.PLEDGE ? startingPoint(openingBatches()) : "")
                 .number(context.network().versions().newestFormat())
                 .text(parent())
+                .number(sharedThrough())
                 .toBytes();
         if (voter.equals(context.id())) {
             onRequest(new Decoder(request));
@@ -354,7 +357,13 @@ final class Bootstrap {
             case CATCH_UP -> catchUp();
             case GIVE_TAIL, GIVE_LINEAGE, GIVE_RULES ->
                 throw new IllegalStateException("that step has an answer of its own");
-            case PLEDGE -> pledge(in.uuid(), in.text(), in.number(), in.hasMore() ? in.text() : "");
+            case PLEDGE ->
+                pledge(
+                        in.uuid(),
+                        in.text(),
+                        in.number(),
+                        in.hasMore() ? in.text() : "",
+                        in.hasMore() ? in.number() : NO_PARENT);
         }
     }
 
@@ -363,6 +372,7 @@ final class Bootstrap {
             if (promoted) voters().keySet().forEach(voter -> ask(voter, Step.CATCH_UP));
             if (proposal.equals(NOT_DRAWN) || !proposalsParent.equals(parent())) drawProposal();
             voters().keySet().forEach(voter -> ask(voter, Step.PLEDGE));
+            if (HistoryIds.hasParent(proposal)) voters().forEach(this::requireThisRelease);
             takeUp(proposal, voters());
             LOG.info("Founded cluster {} with history {}", context.network().cluster(), proposal);
         }
@@ -377,6 +387,15 @@ final class Bootstrap {
                 .map(source -> Lineage.newChildOf(
                         source.parent(), restoreMark.parentsLineage().orElse(null), log.head()))
                 .orElseGet(() -> HistoryIds.first(System.currentTimeMillis()));
+    }
+
+    /** The previous release knows no cursors, and would let a lost position pass. */
+    private void requireThisRelease(String voter, String address) {
+        if (context.network().versionsAt(address) instanceof Versions theirs
+                && theirs.newestProtocol() < Versions.PROTOCOL)
+            throw InvalidRequestException.malformed(
+                    "voters",
+                    voter + " still runs the previous release. Start every voter on this one, and run init again.");
     }
 
     private synchronized void catchUp() {
@@ -479,7 +498,7 @@ final class Bootstrap {
     }
 
     private synchronized void pledge(
-            UUID history, String leadersStartingPoint, long leadersFormat, String leadersParent) {
+            UUID history, String leadersStartingPoint, long leadersFormat, String leadersParent, long leadersShared) {
         requireEmpty();
         new ImportMark(context.options().directory()).requireProvenEnd(context.id(), log.head());
         int format = context.network().versions().newestFormat();
@@ -504,6 +523,13 @@ final class Bootstrap {
                     "cluster",
                     "%s was restored from %s, but the first voter from %s. Run the same restore on every voter."
                             .formatted(context.id(), parent(), leadersParent));
+        }
+        // Every node must count its cursors from the same position.
+        if (sharedThrough() != NO_PARENT && sharedThrough() != leadersShared) {
+            throw InvalidRequestException.malformed(
+                    "cluster",
+                    "%s and the first voter differ in how much they can prove of their parent's history. Run the same restore on every voter, from one source and with this release."
+                            .formatted(context.id()));
         }
         Objects.requireNonNull(listener).archiveGate().beforeFounding();
         if (promoted) openingRules.pledge(history, opening);
@@ -585,6 +611,14 @@ final class Bootstrap {
                 .map(Lineage::fork)
                 .map(fork -> describe(fork.parent(), fork.parentDead()))
                 .orElse("");
+    }
+
+    private long sharedThrough() {
+        return restoreMark
+                .lineageOf(proposal)
+                .filter(_ -> restored)
+                .map(source -> source.fork().sharedThrough())
+                .orElse(NO_PARENT);
     }
 
     private static String describe(UUID parent, boolean isDead) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
+import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Position;
@@ -101,6 +102,28 @@ class ArchivedLineageTest extends ArchiveFixture {
             assertThat(parent.sharedThrough()).isEqualTo(Position.START);
             assertThat(parent.followers()).isEqualTo(Ancestor.Followers.NOBODY);
         });
+    }
+
+    /** They would count their cursors from different positions. */
+    @Test
+    void votersThatProveDifferentAmountsOfTheirParentFoundNothing() throws IOException {
+        startASecondHistory();
+        Path backup = dir.resolve("backup");
+        kestrel("backup", backup.toString()).succeeded();
+        cluster.killAll();
+        restore(backup.toString(), "third", "--nodes", "3");
+        Folders.delete(filesIn(backup, "/histories").getFirst());
+        Folders.delete(filesIn(backup, "/ends/-histories").getFirst());
+        for (Path mark : filesIn(backup, "-entry-format-")) Files.delete(mark);
+        cluster = closedAfterwards(
+                LocalCluster.prepare(ClusterOptions.in(dir.resolve("third")).light()));
+        Path odd = cluster.node("n3").dataDir();
+        Folders.delete(odd);
+        CommandRun.of("restore", backup.toString(), "--data", odd.toString()).succeeded();
+        cluster.nodes().forEach(LocalNode::start);
+        cluster.nodes().forEach(node -> node.await("listening", _ -> true));
+
+        assertThat(kestrel("init").endedWith(ExitCode.INVALID).err()).contains("how much they can prove");
     }
 
     private LocalNode startASecondHistory() {

@@ -116,14 +116,13 @@ final class NodeOptions {
     @Nullable
     String keepLocal;
 
-    // Lets callers that cannot name a history, such as UmaDB's clients, use every position again after a restore or a
-    // loss. Off because an `after` that was lost would then pass over sales. Give it once they have dropped their
-    // positions. See journal/bugs/bare-position-of-a-lost-history.md.
+    // Lets programs that send positions in place of cursors carry on after a fork. Off because an `after` that was lost
+    // would then pass over sales. Give it once they have dropped their positions. See journal/cursors.md.
     @Option(
             names = "--forget-history",
             paramLabel = "ID",
             description =
-                    "After a restore or an accepted loss: your word that no caller still holds a position of this ended history. An 'after' that names no history is then taken as it is.")
+                    "Your word that no caller still holds a position of this ended history. Positions that name no history then pass again, beside cursors.")
     @Nullable
     UUID forgottenHistory;
 

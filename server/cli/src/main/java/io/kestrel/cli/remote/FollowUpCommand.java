@@ -38,7 +38,7 @@ import picocli.CommandLine.Parameters;
           kestrel follow-up dismiss 17""")
 public final class FollowUpCommand {
     static final class Chosen {
-        @Parameters(arity = "0..*", paramLabel = "POSITION", description = "As 'kestrel follow-up declined' shows it.")
+        @Parameters(arity = "0..*", paramLabel = "CURSOR", description = "As 'kestrel follow-up declined' shows it.")
         List<Long> positions = List.of();
 
         @Option(names = "--all", description = "Every one that is listed, in place of positions.")
@@ -138,7 +138,7 @@ public final class FollowUpCommand {
     private static String describe(DeclinedFollowUps.Entry entry) {
         return EventFormat.printable("%s  due %s  %s  %s: %s"
                 .formatted(
-                        entry.position(),
+                        EventFormat.place(entry.position()),
                         entry.due(),
                         String.join(",", entry.types()),
                         String.join(" ", entry.tags()),
@@ -185,6 +185,9 @@ public final class FollowUpCommand {
     }
 
     private static ObjectNode at(Position position) {
-        return JsonNodeFactory.instance.objectNode().put("position", position.value());
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("position", position.value())
+                .put("cursor", position.cursor());
     }
 }

@@ -79,7 +79,7 @@ public final class RuleCommand {
             Position position = key.settle(client.admin(), name, rule, force);
             output.result(
                     () -> "%s holds for every append after position %s.".formatted(name, position),
-                    () -> toJson(rule).put("position", position.value()));
+                    () -> toJson(rule).put("position", position.value()).put("cursor", position.cursor()));
             if (position.value() == 0) return;
             new UnusedNames(client, output).noteThoseOf(rule);
             output.note("'kestrel rule check " + name + "' shows whether earlier events break it.");
@@ -100,7 +100,10 @@ public final class RuleCommand {
                     () -> existed
                             ? "%s is removed, as of position %s.".formatted(name, position)
                             : "There was no rule named " + name + ".",
-                    () -> json().put("name", name).put("existed", existed).put("position", position.value()));
+                    () -> json().put("name", name)
+                            .put("existed", existed)
+                            .put("position", position.value())
+                            .put("cursor", position.cursor()));
         }
     }
 

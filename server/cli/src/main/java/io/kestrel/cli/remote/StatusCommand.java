@@ -8,6 +8,7 @@ import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
 import io.kestrel.cli.common.Table;
 import io.kestrel.model.AddressList;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import java.time.Duration;
@@ -146,6 +147,10 @@ public final class StatusCommand implements Callable<Integer> {
         ObjectNode json = mapper.createObjectNode()
                 .put("leader", best.map(NodeStatus::leader).orElse(null))
                 .put("head", best.map(status -> status.head().value()).orElse(null))
+                .put(
+                        "cursor",
+                        best.map(status -> Cursors.of(status).cursorOf(status.head()))
+                                .orElse(null))
                 .put(
                         "history",
                         best.map(NodeStatus::history).map(UUID::toString).orElse(null))
