@@ -160,7 +160,10 @@ class ExportRoundTripTest extends RealProcessTest {
                 ? Rule.onPrefix("seats", "seat:", 1 + random.nextInt(2), "SeatSold")
                 : Rule.onPrefix("fans", "fan:", 4 + random.nextInt(6), "SeatSold")
                         .summing();
-        ruleChanges.add(random.nextInt(3) == 0 ? RuleChange.remove(rule.name()) : RuleChange.set(rule));
+        ruleChanges.add(
+                random.nextInt(3) == 0
+                        ? RuleChange.remove(rule.name())
+                        : RuleChange.set(rule).forced());
         client.admin().change(ruleChanges.getLast());
     }
 

@@ -102,6 +102,65 @@ class ModellingGuideTest extends RealProcessTest {
         }
     }
 
+    record NamedHold(Hold hold, String paidType) {
+        Append take(Duration time) {
+            return Append.of(hold.events("SeatHeld")).followedBy(expiry(time)).withKey("hold/" + hold.id());
+        }
+
+        Append pay() {
+            return end(hold.events(paidType)).withKey("hold/" + hold.id() + "/pay");
+        }
+
+        Append release() {
+            return end(hold.events("SeatReleased")).withKey("hold/" + hold.id() + "/release");
+        }
+
+        Append refund() {
+            return hold.once(hold.events("SeatRefunded"), hold.own(paidType), hold.own("SeatRefunded"))
+                    .withKey("hold/" + hold.id() + "/refund");
+        }
+
+        private FollowUp expiry(Duration time) {
+            return FollowUp.after(time, hold.events("SeatReleased")).unless(hold.own(paidType, "SeatReleased"));
+        }
+
+        private Append end(List<Event> events) {
+            return hold.once(events, hold.own("SeatHeld"), hold.own(paidType, "SeatReleased"));
+        }
+    }
+
+    @Test
+    void renamingThePaymentWhileReleasesArePendingFreesNoPaidSeat() {
+        KestrelClient client = startWithTheRules(1);
+        Hold beforeTheChange = hold("ada", "A1");
+        var old = new NamedHold(beforeTheChange, "SeatPaid");
+        var renamed = new NamedHold(hold("bo", "A2"), "OrderPaid");
+        var unpaid = new NamedHold(hold("cy", "A3"), "OrderPaid");
+        // What the guide warns of. Its release asks about the old name.
+        Hold careless = hold("di", "A4");
+        // Nothing comes between the members of a group, so each payment comes while its release is pending.
+        List<Append> members = List.of(
+                beforeTheChange.take(SHORT),
+                old.pay(),
+                renamed.take(SHORT),
+                renamed.pay(),
+                unpaid.take(SHORT),
+                careless.take(SHORT),
+                new NamedHold(careless, "OrderPaid").pay());
+        client.append(new Group(Condition.NONE, members)).forEach(RealProcessTest::committed);
+
+        await("every end", () -> kestrel("status").out().contains("0 pending, 2 committed, 2 dropped"));
+        assertThat(committed(client.append(old.take(SHORT))).duplicate()).isTrue();
+        for (NamedHold paid : List.of(old, renamed)) {
+            String seat = paid.hold().seats().getFirst().replace("seat:gig/", "");
+            assertThat(client.append(paid.release())).isInstanceOf(Conflict.class);
+            assertThat(client.append(hold("ed", seat).take(LONG))).isInstanceOf(Declined.class);
+            sendTwice(client, paid.refund(), hold("ed", seat).take(LONG));
+        }
+        assertThat(client.append(unpaid.pay())).isInstanceOf(Conflict.class);
+        sendTwice(client, hold("ed", "A3", "A4").take(LONG));
+    }
+
     @Test
     void everyExampleIsInThisFile() {
         String source = Guide.read(Path.of("src/test/java/io/kestrel/cli/process/ModellingGuideTest.java"));
