@@ -38,6 +38,7 @@ class OverloadedWorkersTest extends RealProcessTest {
     private static final String MAIL = "/v1/consumers/" + CONSUMER;
     private static final String WAITING_RECEIVE =
             "POST /v1/consumers/idle/receive?timeoutMillis=70000 HTTP/1.1\r\nContent-Length: 20\r\n\r\n{\"waitMillis\":60000}";
+    private static final String UNFINISHED_APPEND = "POST /v1/append HTTP/1.1\r\nContent-Length: 20\r\n\r\n";
 
     private final ClientProxy link = closedAfterwards(new ClientProxy());
     private KestrelClient kestrel;
@@ -71,10 +72,12 @@ class OverloadedWorkersTest extends RealProcessTest {
         link.reachOnly(replica.id());
         try (Selector crowd = Selector.open()) {
             int refused = 0;
-            while (refused == 0) refused = addACaller(crowd);
+            while (refused == 0) refused = addACaller(crowd, WAITING_RECEIVE);
+            // These take what little is left, in which a confirmation would fit.
+            for (int i = 0; i < 100; i++) addACaller(crowd, UNFINISHED_APPEND);
             CompletableFuture<JsonNode> next =
                     CompletableFuture.supplyAsync(() -> receive("w2", LONGER_THAN_A_SILENCE));
-            while (!next.isDone()) addACaller(crowd);
+            while (!next.isDone()) addACaller(crowd, WAITING_RECEIVE);
             for (SelectionKey caller : crowd.keys()) caller.channel().close();
 
             assertThat(next.join()).isEmpty();
@@ -117,11 +120,11 @@ class OverloadedWorkersTest extends RealProcessTest {
     }
 
     /** One that is refused makes way for another. Returns how many were. */
-    private int addACaller(Selector crowd) throws IOException {
+    private int addACaller(Selector crowd, String request) throws IOException {
         var address = new InetSocketAddress(
                 InetAddress.getLoopbackAddress(), NodeSpec.port(replica.spec().http()));
         SocketChannel caller = SocketChannel.open(address);
-        caller.write(ByteBuffer.wrap(WAITING_RECEIVE.getBytes(StandardCharsets.UTF_8)));
+        caller.write(ByteBuffer.wrap(request.getBytes(StandardCharsets.UTF_8)));
         caller.configureBlocking(false).register(crowd, SelectionKey.OP_READ);
         int refused = crowd.select(2);
         for (SelectionKey answered : crowd.selectedKeys()) answered.channel().close();
