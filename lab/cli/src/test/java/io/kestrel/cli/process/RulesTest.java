@@ -98,7 +98,7 @@ class RulesTest extends RealProcessTest {
         assertHas(expect(200, node, "POST /v1/abandon", "{'key':'ada'}"), "{'first':1,'last':1}");
         assertHas(
                 expect(422, node, "POST /v1/append", "{'key':'ada','events':[{'type':'Other'}]}"),
-                "{'kind':'key_reused','earlier':{'first':1,'last':1}}");
+                "{'kind':'key_reused','earlier':{'first':1,'last':1,'cursor':1}}");
 
         JsonNode group = expect(
                 412,
