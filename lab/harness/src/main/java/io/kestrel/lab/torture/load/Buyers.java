@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /** The appends: rivals for few seats, limits, conditions of every shape, groups, resends and mistakes. */
 record Buyers(Doors doors, Calls calls, Vocabulary words, Readers readers) {
     private static final int USES_OF_A_CODE = 25;
-    private static final Position FAR_BEYOND_THE_HEAD = Position.of(1L << 50);
+    private static final Position FAR_BEYOND_THE_HEAD = Position.of(1L << 49);
 
     void anyErrand(Dice dice) {
         int roll = dice.below(100);

@@ -215,15 +215,21 @@ final class Calls {
     void sendWithoutKey(List<Event> events, Dice dice) {
         KeylessDoor door = doors.anyKeyless(dice);
         long start = history.now();
-        Answer answer = door.append().apply(events);
-        var attempt = new Fact.Attempt(
-                new Call(door.node(), door.route(), start, history.now()),
-                KeylessDoor.TIMEOUT.toMillis(),
-                List.of(answer),
-                true);
+        Answer given = door.append().apply(events);
+        var call = new Call(door.node(), door.route(), start, history.now());
+        Answer answer = withPositions(given);
+        var attempt = new Fact.Attempt(call, KeylessDoor.TIMEOUT.toMillis(), List.of(answer), true);
         Fact.Member member = Facts.member(Append.of(events).withKey(""), attempt.answers(), false);
         history.record(new Fact.Request(List.of(), List.of(member), List.of(attempt)));
         if (answer instanceof Answer.Committed committed) saw(Position.of(committed.last()));
+    }
+
+    /** UmaDB's protocol and /dcb answer with a cursor. */
+    private Answer withPositions(Answer answer) {
+        if (!(answer instanceof Answer.Committed(long first, long last, boolean duplicate))) return answer;
+        return doors.positionOf(last)
+                .<Answer>map(at -> new Answer.Committed(at.value() - (last - first), at.value(), duplicate))
+                .orElseGet(() -> new Answer.Unknown("no node gave the position of the cursor " + last));
     }
 
     /** One attempt. Empty unless it was acknowledged, with the position after which the change holds. */

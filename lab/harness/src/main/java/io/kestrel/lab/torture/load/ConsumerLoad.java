@@ -119,7 +119,7 @@ final class ConsumerLoad {
 
     private void administer(Dice dice) {
         ConsumerClient admin = doors.anyDirect(dice).handle().consumers(Calls.TIMEOUT);
-        if (!exists) admin.put(consumer);
+        if (!exists) admin.put(consumer.after(doors.anyClient(new Dice(0)).own(consumer.after())));
         exists = true;
         for (ConsumerStatus status : admin.list()) {
             if (!status.definition().name().equals(name)) continue;

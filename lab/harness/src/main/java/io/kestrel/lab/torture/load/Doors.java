@@ -7,14 +7,22 @@ import io.kestrel.lab.http.HttpBodies;
 import io.kestrel.lab.net.OwnCluster;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
+import io.kestrel.model.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every way into the cluster, as its members come and go. */
 final class Doors implements AutoCloseable {
@@ -22,14 +30,17 @@ final class Doors implements AutoCloseable {
     private static final int CLIENTS = 4;
 
     private final Keyring keys;
+    private final Consumer<String> onFalseAnswer;
     private final ClientRuntime runtime;
+    private final Queue<NodeHandle> handles = new ConcurrentLinkedQueue<>();
     private final Map<String, List<DirectDoor>> direct = new ConcurrentHashMap<>();
     private final Map<String, Target> targets = new ConcurrentHashMap<>();
     private final Map<String, UnaryDoor> unary = new ConcurrentHashMap<>();
     private final List<ClientDoor> clients = new ArrayList<>();
     private volatile List<HttpDoor> http = List.of();
 
-    Doors(List<Target> targets, Keyring keys, int threads) {
+    Doors(List<Target> targets, Keyring keys, int threads, Consumer<String> onFalseAnswer) {
+        this.onFalseAnswer = onFalseAnswer;
         this.keys = keys;
         runtime = ClientRuntime.start(threads);
         targets.forEach(this::add);
@@ -59,13 +70,32 @@ final class Doors implements AutoCloseable {
 
     synchronized void add(Target target) {
         targets.put(target.id(), target);
+        var history = new NodeHistory(open(target, null), onFalseAnswer);
         direct.put(
                 target.id(),
-                Stream.generate(() -> new DirectDoor(target.id(), NodeHandle.open(runtime, target.grpc(), keys.grpc())))
+                Stream.generate(() -> new DirectDoor(target.id(), history, oneForEachHistory(target)))
                         .limit(CONNECTIONS_A_NODE)
                         .toList());
-        http = Stream.concat(http.stream(), Stream.of(new HttpDoor(target.id(), target.http(), keys)))
+        http = Stream.concat(http.stream(), Stream.of(new HttpDoor(target.id(), target.http(), keys, history)))
                 .toList();
+    }
+
+    private Function<@Nullable UUID, NodeHandle> oneForEachHistory(Target target) {
+        Map<Optional<UUID>, NodeHandle> opened = new ConcurrentHashMap<>();
+        return named -> opened.computeIfAbsent(Optional.ofNullable(named), _ -> open(target, named));
+    }
+
+    private NodeHandle open(Target target, @Nullable UUID history) {
+        NodeHandle handle = NodeHandle.open(runtime, target.grpc(), keys.grpc(), history);
+        handles.add(handle);
+        return handle;
+    }
+
+    /** Empty if no node that answers can tell. */
+    Optional<Position> positionOf(long cursor) {
+        return nodes().stream()
+                .flatMap(node -> to(node, new Dice(0)).history().positionOf(cursor).stream())
+                .findFirst();
     }
 
     synchronized void remove(String node) {
@@ -127,7 +157,7 @@ final class Doors implements AutoCloseable {
     public void close() {
         unary.values().forEach(UnaryDoor::close);
         clients.forEach(door -> door.client().close());
-        direct.values().forEach(doors -> doors.forEach(door -> door.handle().close()));
+        handles.forEach(NodeHandle::close);
         http.forEach(HttpDoor::closeIdleConnections);
         runtime.close();
     }

@@ -23,14 +23,16 @@ final class EventSource {
     private static final int MOST_EVENTS = 500;
 
     private final CompletableFuture<HttpResponse<InputStream>> response;
+    private final NodeHistory history;
     private @Nullable BufferedReader lines;
 
-    private EventSource(CompletableFuture<HttpResponse<InputStream>> response) {
+    private EventSource(CompletableFuture<HttpResponse<InputStream>> response, NodeHistory history) {
         this.response = response;
+        this.history = history;
     }
 
-    static Feed feed(CompletableFuture<HttpResponse<InputStream>> response) {
-        var source = new EventSource(response);
+    static Feed feed(CompletableFuture<HttpResponse<InputStream>> response, NodeHistory history) {
+        var source = new EventSource(response, history);
         return new Feed(() -> CompletableFuture.supplyAsync(source::next, Thread::startVirtualThread), source::close);
     }
 
@@ -41,7 +43,7 @@ final class EventSource {
             var events = new ArrayList<StoredEvent>();
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 if (line.startsWith(PROGRESS))
-                    return new Delivery(events, Position.of(Long.parseLong(line.substring(PROGRESS.length()))));
+                    return new Delivery(events, positionOf(Long.parseLong(line.substring(PROGRESS.length()))));
                 if (line.startsWith(EVENT))
                     events.add(HttpBodies.toEvent(HttpBodies.JSON.readTree(line.substring(EVENT.length()))));
                 boolean enough = events.size() >= MOST_EVENTS || (!events.isEmpty() && !lines.ready());
@@ -51,6 +53,10 @@ final class EventSource {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private Position positionOf(long cursor) throws IOException {
+        return history.positionOf(cursor).orElseThrow(() -> new IOException("its node gave no position for " + cursor));
     }
 
     private void close() {

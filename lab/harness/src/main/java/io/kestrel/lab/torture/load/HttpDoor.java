@@ -27,18 +27,22 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt on one node over HTTP. It waits well past the deadline, so that it is the node that must keep it. */
 final class HttpDoor implements Door, RuleDoor {
+    private static final String HISTORY = "Kestrel-History";
     private static final Duration OVERTIME = Duration.ofSeconds(6);
 
     private final String node;
     private final String address;
     private final Keyring keys;
+    private final NodeHistory history;
     private final Deque<HttpLine> idle = new ConcurrentLinkedDeque<>();
     /** A handshake costs this process milliseconds, and hundreds at once would hold up every other errand. */
     private final Semaphore handshaking = new Semaphore(1, true);
@@ -47,7 +51,8 @@ final class HttpDoor implements Door, RuleDoor {
         HttpLine line(Duration patience) throws IOException;
     }
 
-    HttpDoor(String node, String address, Keyring keys) {
+    HttpDoor(String node, String address, Keyring keys, NodeHistory history) {
+        this.history = history;
         this.node = node;
         this.address = address;
         this.keys = keys;
@@ -75,11 +80,20 @@ final class HttpDoor implements Door, RuleDoor {
     }
 
     private List<AppendResult> append(Source source, Group group, Duration timeout) {
+        return history.append(named -> append(source, named, group, timeout));
+    }
+
+    private List<AppendResult> append(Source source, @Nullable UUID named, Group group, Duration timeout) {
         boolean alone = group.members().size() == 1 && group.shared().clauses().isEmpty();
         try {
             JsonNode answer = alone
-                    ? post(source, "append", HttpBodies.append(group.members().getFirst()), timeout)
-                    : post(source, "group", HttpBodies.group(group), timeout);
+                    ? post(
+                            source,
+                            named,
+                            "append",
+                            HttpBodies.append(group.members().getFirst()),
+                            timeout)
+                    : post(source, named, "group", HttpBodies.group(group), timeout);
             if (!answer.has("results")) return group.answerAll(HttpBodies.toAppendResult(answer));
             return answer.get("results")
                     .valueStream()
@@ -93,7 +107,7 @@ final class HttpDoor implements Door, RuleDoor {
     @Override
     public AppendResult abandon(String key, Duration timeout) {
         try {
-            return HttpBodies.toAppendResult(post(awaitTurn(), "abandon", Map.of("key", key), timeout));
+            return HttpBodies.toAppendResult(post(awaitTurn(), null, "abandon", Map.of("key", key), timeout));
         } catch (IOException e) {
             return toResult(e);
         }
@@ -164,8 +178,13 @@ final class HttpDoor implements Door, RuleDoor {
 
     @Override
     public ReadResult read(Read read, Duration timeout) {
+        return history.ask(named -> read(named, read, timeout));
+    }
+
+    private ReadResult read(@Nullable UUID named, Read read, Duration timeout) {
         try {
-            return HttpBodies.toReadResult(requireSuccess(post(awaitTurn(), "read", HttpBodies.read(read), timeout)));
+            return HttpBodies.toReadResult(
+                    requireSuccess(post(awaitTurn(), named, "read", HttpBodies.read(read), timeout)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -173,11 +192,15 @@ final class HttpDoor implements Door, RuleDoor {
 
     @Override
     public KeyLookup lookUp(String key, Consistency consistency, Duration timeout) {
+        return history.ask(named -> lookUp(named, key, consistency, timeout));
+    }
+
+    private KeyLookup lookUp(@Nullable UUID named, String key, Consistency consistency, Duration timeout) {
         String reach = consistency instanceof Consistency.AtLeast(Position position) ? "&atLeast=" + position : "";
         try {
             String parameters = "&key=" + URLEncoder.encode(key, StandardCharsets.UTF_8) + reach;
-            JsonNode answer = requireSuccess(
-                    send(awaitTurn(), "GET", target("lookup", parameters, timeout), new byte[0], timeout));
+            JsonNode answer = requireSuccess(send(
+                    awaitTurn(), "GET", target("lookup", parameters, timeout), header(named), new byte[0], timeout));
             return new KeyLookup(
                     HttpBodies.position(answer, "head"),
                     answer.get("committed").asBoolean() ? HttpBodies.toCommitted(answer) : null,
@@ -191,19 +214,32 @@ final class HttpDoor implements Door, RuleDoor {
     public Feed subscribe(Query query, Position after) {
         String json = HttpBodies.JSON.valueToTree(HttpBodies.query(query)).toString();
         String target = target("subscribe", "&query=" + URLEncoder.encode(json, StandardCharsets.UTF_8), Calls.TIMEOUT);
-        HttpRequest request = keys.request(address + target)
+        HttpRequest.Builder request = keys.request(address + target)
                 .timeout(Calls.TIMEOUT.plus(OVERTIME))
-                .header("Last-Event-ID", after.toString())
-                .build();
-        return EventSource.feed(keys.http().sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()));
+                .header("Last-Event-ID", after.toString());
+        var _ = history.refresh();
+        if (history.name() instanceof UUID named) request.header(HISTORY, named.toString());
+        return EventSource.feed(
+                keys.http().sendAsync(request.build(), HttpResponse.BodyHandlers.ofInputStream()), history);
     }
 
     void closeIdleConnections() {
         while (idle.poll() instanceof HttpLine line) line.close();
     }
 
-    private JsonNode post(Source source, String route, Object body, Duration timeout) throws IOException {
-        return send(source, "POST", target(route, "", timeout), HttpBodies.JSON.writeValueAsBytes(body), timeout);
+    private JsonNode post(Source source, @Nullable UUID named, String route, Object body, Duration timeout)
+            throws IOException {
+        return send(
+                source,
+                "POST",
+                target(route, "", timeout),
+                header(named),
+                HttpBodies.JSON.writeValueAsBytes(body),
+                timeout);
+    }
+
+    private static String header(@Nullable UUID named) {
+        return named == null ? "" : HISTORY + ": " + named + "\r\n";
     }
 
     private static String target(String route, String parameters, Duration timeout) {

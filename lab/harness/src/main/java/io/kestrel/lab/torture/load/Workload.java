@@ -77,7 +77,11 @@ public final class Workload implements AutoCloseable {
     public Workload(List<Target> targets, Keyring keys, int rate, HistoryWriter history, Dice dice) {
         this.history = history;
         this.dice = dice;
-        doors = new Doors(targets, keys, Math.clamp(rate / 15_000, 2, 8));
+        doors = new Doors(
+                targets,
+                keys,
+                Math.clamp(rate / 15_000, 2, 8),
+                what -> history.observe(Promise.INVALID_IS_TRUE, false, what));
         calls = new Calls(doors, history);
         readers = new Readers(doors, calls, words);
         buyers = new Buyers(doors, calls, words, readers);
