@@ -1,4 +1,4 @@
-# After a restore, a new client takes a lost position for one of the present (open)
+# After a restore, a new client took a lost position for one of the present
 
 **Found by** reading, as what [the guard on bare positions](bare-position-of-a-lost-history.md) leaves.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The new client pins the present history and names it in each call, so the nodes do not guard the position.
 
-`BarePositionTest.aNewClientThatIsGivenNoHistoryRefusesALostPosition` shows it, and is expected to fail. No client can tell it from a sound call: one server makes a hold after the restore, and another, newly
+`BarePositionTest.aNewClientThatIsGivenNoHistoryRefusesALostPosition` showed it, as an expected failure. No client can tell it from a sound call: one server makes a hold after the restore, and another, newly
 started, pays with that hold's position. The list, the status and the call are the same. These were weighed by argument:
 
 | Option | Why not |
@@ -33,3 +33,11 @@ option brings the bug back for any position that is still stored. So it was not 
 
 The two calls differ only in where the caller has its number from, so whatever refuses one refuses the other. The program must say it, with `history` or
 `onlyIn`, or use no position, as today's guide does. The payment's test stays, to hold any later fix to both rows.
+
+## The fix
+
+The two callers can send different numbers after all: [cursors](../cursors-in-clients.md). A client takes any plain number for one, so the first row is Invalid, and the payment commits with its hold's cursor.
+The same bug was in Axon's plain tokens and snapshots, in a view's `await` and `discardParked`, and in a consumer's `replay` and `discard`.
+
+**Tests.** `CursorTest`, `test_cursors.py`, `cursors.test.ts`, `HistoryScenarios.aCursorNamesOneEventThroughTwoRestores` and its scenarios with a vouch,
+`EngineTest.everyPlainNumberIsACursorThroughTwoRestores`, and `ViewHistoryTest.afterARestoreAViewTakesCursorsAndRefusesALostPosition`.

@@ -44,3 +44,7 @@ or `last` only because the value is an object, which an equal number is not. Jav
 | A getter on the result, or the asynchronous context | They show that the head was read, not that this argument is it. A lost checkpoint that equals it passes. |
 
 So it stays open. The refusal used to tell such a caller to start over, or to give "the subscription" the history. It now names `history: kestrel.history`, and that test failed before.
+
+## The fix
+
+Every answer now has a [cursor](../cursors-in-clients.md), which is a plain number and names its history by itself. The expected failure is a real test, which passes the read's `cursor`.
