@@ -129,11 +129,25 @@ public final class Cursors {
     private InvalidRequestException refusal(String field, long cursor) {
         String remedy = isBeyondPositions(cursor)
                 ? "It is of events that a restore, a vouch or an accepted loss may have lost. Drop what was built from them, and read again"
-                : "A restore, a vouch or an accepted loss may have given the positions beyond %d to other events. Send the cursor that came with the position, or name its history (Kestrel-History, --history). Or, once no caller holds a position from before, start the nodes with --forget-history %s"
-                        .formatted(plainThrough, ancestors.get(0).history());
+                : remedyForAPosition(Position.of(cursor));
         return new InvalidRequestException(new Invalid(
                 Invalid.Kind.OTHER_HISTORY,
                 field,
                 "%d is no cursor of the history %s. %s".formatted(cursor, history, remedy)));
+    }
+
+    /** It offers to forget no more than it must, and no cursor where an earlier release's fork has given none. */
+    private String remedyForAPosition(Position sent) {
+        Ancestor ended = ancestors.stream()
+                .filter(each -> sent.isAfter(each.sharedThrough()))
+                .findFirst()
+                .orElseThrow();
+        return "A restore, a vouch or an accepted loss may have given the positions beyond %d to other events. %s its history (Kestrel-History, --history). Or, once no caller holds a position from before, start the nodes with --forget-history %s"
+                .formatted(
+                        plainThrough,
+                        cursorOf(sent) == sent.value()
+                                ? "Name"
+                                : "Send the cursor that came with the position, or name",
+                        ended.history());
     }
 }

@@ -76,6 +76,16 @@ class CursorsTest {
         assertThat(Cursors.of(UUID.randomUUID(), List.of(restored)).find(11)).contains(Position.of(11));
     }
 
+    @Test
+    void aRefusalOffersOnlyWhatHelps() {
+        Cursors cursors = Cursors.of(
+                SECOND, List.of(left(PREVIOUS_RELEASES, Cause.RESTORE, 20, 20), left(FIRST, Cause.RESTORE, 10, 10)));
+
+        assertThatThrownBy(() -> cursors.positionOf("after", 15))
+                .hasMessageEndingWith("--forget-history " + FIRST)
+                .hasMessageNotContaining("Send the cursor");
+    }
+
     /** A history whose events are named by the history that committed them, and their position. */
     private record Log(UUID id, List<Ancestor> ancestors, List<String> events) {
         Cursors cursors() {

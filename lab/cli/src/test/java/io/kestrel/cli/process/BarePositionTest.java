@@ -91,6 +91,21 @@ class BarePositionTest extends RealProcessTest {
     }
 
     @Test
+    void theConsoleReadsBeyondAForkAndFindsACursor() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        restoreToPositionOne(() -> {});
+        long cursor = committed(client().append(sale("A1", "ann"))).last().cursor();
+        committed(client().append(sale("A2", "ann")));
+        String console = "http://" + cluster.leader().spec().http() + "/#/events?";
+
+        browser.open(console + "after=2");
+        browser.awaitTexts("#events td:first-child", "3");
+        browser.open(console + "position=" + cursor);
+        browser.awaitTexts("#events .marked td:first-child", "2");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
     void afterARestoreItPassesOverNoSaleUntilTheOperatorSaysThatNobodyHoldsALostOne() throws IOException {
         String lost = restoreToPositionOne(() -> {});
         LocalNode node = cluster.leader();
