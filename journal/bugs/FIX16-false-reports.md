@@ -22,3 +22,6 @@ none has a row. A strict consumer that has outgrown its share has a `position` t
 **Tests.** `LagCounterTest`, `KnownReplicasTest`, `ViewReportsTest`, `ConsoleTest` in Chromium, `test_retries.py`, and `AlertsTest`, which has promtool evaluate the rules.
 
 **Cost.** A costly query is now walked once, where each node walked it for 200 ms in every second. Each voter has one more small file.
+
+The script `report-finished-consumer-shows-a-lag-for-ever` can no longer found its cluster, since `init` refuses an import that does not say where it ends. Its adapted copy in
+`lab/known-bugs` passes.
