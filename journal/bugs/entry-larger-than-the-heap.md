@@ -22,4 +22,4 @@ release writes no entry of over 20 MB.
 ## Test
 
 `TooSmallHeapTest` sends such a batch to a small replica, and has a small voter index it. Each must stay up, name a
-heap, and serve the batch with that heap. It replaces an expected failure in `ConsumerMemoryTest`.
+heap, and serve the batch with that heap. Without the check, the replica ends with exit code 3.
