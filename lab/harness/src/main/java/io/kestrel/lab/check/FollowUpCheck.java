@@ -6,6 +6,9 @@ import java.util.stream.IntStream;
 
 /** Judges what became of each follow-up. No rule covers their events, so none may be declined. */
 record FollowUpCheck(FinalLog log, Survey survey, Verdict verdict) {
+    /** A follow-up is stamped too early only if the log's time stands still, and then not before it has waited this long. */
+    private static final long WAIT_FOR_TIMESTAMP_MILLIS = 2000;
+
     void judge(Fact.Scheduled followUp) {
         long carrier = log.positionOf(followUp.lastEventOfAppend());
         long first = log.positionOf(followUp.events()[0]);
@@ -20,10 +23,14 @@ record FollowUpCheck(FinalLog log, Survey survey, Verdict verdict) {
         long dueMillis = log.timestampAt(carrier) + followUp.afterMillis();
         if (first != 0) {
             verdict.tally("follow-ups: committed", 1);
-            long earliest = followUp.sentAt() + TimeUnit.MILLISECONDS.toMicros(followUp.afterMillis());
-            verdict.require(Promise.FOLLOW_UP_IS_NEVER_EARLY, survey.knownBefore(earliest) < first, which);
-            if (survey.isStampedRightly(first))
-                verdict.require(Promise.FOLLOW_UP_IS_NEVER_EARLY, log.timestampAt(first) >= dueMillis, which);
+            boolean isStampedInTime = log.timestampAt(first) >= dueMillis;
+            long leastMillis = Math.max(followUp.afterMillis(), isStampedInTime ? 0 : WAIT_FOR_TIMESTAMP_MILLIS);
+            boolean hasWaited =
+                    survey.knownBefore(followUp.sentAt() + TimeUnit.MILLISECONDS.toMicros(leastMillis)) < first;
+            verdict.require(
+                    Promise.FOLLOW_UP_IS_NEVER_EARLY,
+                    hasWaited && (isStampedInTime || !survey.isStampedRightly(first)),
+                    which);
             verdict.require(Promise.FOLLOW_UP_IS_CONDITIONAL, !isCalledOff(followUp, carrier, first - 1), which);
         } else if (isCalledOff(followUp, carrier, log.end())) {
             verdict.tally("follow-ups: dropped", 1);
