@@ -15,7 +15,8 @@ for (const again of [true, false]) {
   assert.deepEqual(await consumers.ack("ts", receipts), receipts);
   const late = await kestrel.append({ type: "Late" }, { ack: receipts[0] });
   assert.equal(late.kind === "declined" && late.by, "staleReceipt");
-  assert.deepEqual(await consumers.parked("ts"), [{ position: first, last: first, attempts: 1, error: "no" }]);
+  const parked = { position: first, cursor: first, last: first, attempts: 1, error: "no" };
+  assert.deepEqual(await consumers.parked("ts"), [parked]);
   assert.ok(again ? await consumers.replay("ts") : await consumers.discard("ts", first));
 }
 
