@@ -155,14 +155,6 @@ class EntryDigestsTest {
         return withTermAt(index, expected.entry(index).term() + 1);
     }
 
-    private List<LogEntry> withLaterTermsFrom(long index) {
-        return entries.stream()
-                .map(entry -> entry.index() < index
-                        ? entry
-                        : new LogEntry(entry.index(), entry.term() + 1, entry.kind(), entry.payload()))
-                .toList();
-    }
-
     private List<LogEntry> withTermAt(long index, long term) {
         List<LogEntry> changed = new ArrayList<>(entries);
         LogEntry right = expected.entry(index);

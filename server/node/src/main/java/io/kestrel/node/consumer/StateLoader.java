@@ -151,7 +151,7 @@ final class StateLoader {
     /** The tasks take turns, since each may leave the index stale for the next. */
     private boolean workFromIndex(Store store) {
         if (wantsToEvict() || (hasStuckKeys() && locked(dispatcher::isClogged))) {
-            makeRoom(store);
+            makeRoom();
             evictDeferrals(store);
             return true;
         }
@@ -162,7 +162,7 @@ final class StateLoader {
         return false;
     }
 
-    private void makeRoom(Store store) {
+    private void makeRoom() {
         change(wantsToEvict() ? dispatcher::evictParked : dispatcher::unclog);
     }
 
@@ -200,7 +200,7 @@ final class StateLoader {
                 backlog.step(store);
                 if (store.isTimeUp() || locked(dispatcher::unrecordedBytes) >= LENT_BYTES) return true;
             }
-            makeRoom(store);
+            makeRoom();
             return true;
         } finally {
             evictDeferrals(store);
