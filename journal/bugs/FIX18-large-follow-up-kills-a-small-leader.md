@@ -21,3 +21,4 @@ fix](follow-ups-under-rules-kill-every-leader.md#a-third-copy), and left the sam
 Every voter must still receive and index such an entry in one piece.
 
 **Tests.** `LargestFollowUpsTest.aStoredOneIsRefusedByAHeapThatCouldHoldItOnlyInOneStretch` and `GuardsTest.anUnlessCountsTowardsTheSizeOfItsAppendButNotInAnImport`.
+The script now passes because its append is over the limit, so the first test is the one that meets such a follow-up. A copy of the script with the largest follow-up that is still valid passed once.
