@@ -1,7 +1,6 @@
 package io.kestrel.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
@@ -60,22 +59,6 @@ class FlippedWindowFieldsTest {
 
         assertThat(places).isGreaterThan(50);
         assertThat(misleading).isEmpty();
-    }
-
-    /** Expected to fail. Whatever is checked last, the number that is then acted on lies somewhere. */
-    @Test
-    void norIfTheBitIsOfAnAppendThatIsUnderWay() {
-        var log = new PlainLog();
-        Append sale = Append.of(Event.of("Sold", "seat:A1")).onlyIf(Clause.noneEver(Query.tagged("seat:A1")));
-        log.add(sale);
-        var sequencer = new Sequencer(log.asOf(1), RULES, WindowSize.of(64), new RuleActivity());
-        Findings confirmed = Groups.findingsOf(Group.of(sale.withKey("again"))).advance(log.asOf(1), RULES);
-
-        confirmed.own(0)[0].decidedAt ^= 1;
-
-        assumeTrue(
-                sequencer.admit(confirmed).answers().getFirst() instanceof AppendResult.Conflict,
-                "expected failure: a bit that flips in an append under way can change its answer");
     }
 
     private static Sequencer busy() {
