@@ -322,6 +322,13 @@ public final class Admin {
         while (true) {
             Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
             AtomicBoolean sent = new AtomicBoolean();
+            // The request is made just as it leaves. An attempt that ends sooner, as at the status, leaves nothing in
+            // doubt.
+            Function<Lineage, Q> sending = request.andThen(made -> {
+                sent.set(true);
+                beforeSending.run();
+                return made;
+            });
             try {
                 return Loop.await(() -> onLoop(deadlineNanos, nodes -> {
                     Node node = route.nodeForAppends();
@@ -330,12 +337,8 @@ public final class Admin {
                     Duration within = hasAlternatives ? timeout.dividedBy(2) : left;
                     long endNanos = System.nanoTime() + within.toNanos();
                     return clusterFound(node, within)
-                            .thenCompose(found -> {
-                                sent.set(true);
-                                beforeSending.run();
-                                return Unary.callWithPositions(
-                                        route, node, method, request, Duration.ofNanos(endNanos - System.nanoTime()));
-                            })
+                            .thenCompose(found -> Unary.callWithPositions(
+                                    route, node, method, sending, Duration.ofNanos(endNanos - System.nanoTime())))
                             .whenComplete((answer, failure) -> {
                                 if (failure != null && Causes.unwrap(failure) instanceof UnavailableException)
                                     route.avoid(node);

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
@@ -9,6 +10,9 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.CallErrors;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,27 @@ class RuleChangeTest {
             node.ruleChangeFailures.add(invalid(kind));
 
             assertThatThrownBy(() -> client.admin().change(change)).isInstanceOf(InvalidRequestException.class);
+        }
+    }
+
+    @Test
+    void anAttemptThatEndsBeforeTheChangeIsSentLeavesNoDoubt() {
+        node.ready = false;
+        AtomicInteger sendings = new AtomicInteger();
+        try (KestrelClient astray = KestrelClient.builder(List.of(node.address))
+                .history(UUID.randomUUID())
+                .timeout(FakeCluster.PATIENCE)
+                .build()) {
+            var answer = CompletableFuture.runAsync(() -> astray.admin().change(change, sendings::incrementAndGet));
+            FakeCluster.await(() -> cluster.requests.size() >= 3);
+            node.ready = true;
+
+            assertThatThrownBy(answer::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            InvalidRequestException.class,
+                            invalid -> assertThat(invalid.answer().kind()).isEqualTo(Invalid.Kind.OTHER_HISTORY));
+            assertThat(sendings).hasValue(0);
         }
     }
 
