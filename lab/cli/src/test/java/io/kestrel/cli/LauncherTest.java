@@ -100,6 +100,9 @@ class LauncherTest {
         script("tools/mvn", "exit 1");
 
         assertThat(run(elsewhere, "status").out()).contains("ran first");
+        assertThat(run(elsewhere, "jdk").out()).isEqualTo(run(checkout, "jdk").out());
+        for (String command : List.of("test", "dist"))
+            assertThat(run(elsewhere, command).err()).contains("needs a checkout");
         assertThat(run(dir.resolve("kestrel"), "status").out()).contains("ran first");
     }
 

@@ -55,11 +55,12 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         footer = """
 
+        'kestrel jdk' prints the JDK that the launcher has chosen.
+
         A checkout of the sources also has demo, tickets, bench, torture and:
           test     Check formatting, static analysis and layering, and run every test.
                    With --quick, run only those that take seconds.
           dist     Make dist/ and a release archive, which need only Java.
-          jdk      Print the JDK that the launcher has chosen.
 
         Examples:
           kestrel up --detach

@@ -111,7 +111,7 @@ public final class GrpcServer implements AutoCloseable {
         try {
             if (headers instanceof HeadersDecoder.Refused refused)
                 throw InvalidRequestException.malformed("headers", refused.reason);
-            String name = GrpcHeaders.method(headers);
+            String name = EarlierNames.toCurrent(GrpcHeaders.method(headers));
             Service.Method method = methods.get(name);
             String encoding = GrpcHeaders.encoding(headers);
             if (!GrpcHeaders.isGrpc(headers))
