@@ -258,6 +258,32 @@ class Http2Test extends GatewayTest {
         assertServes();
     }
 
+    /** UmaDB's clients take an empty message for the end, and a proxy takes silence for it. */
+    @Test
+    void quietCallsGetHeadersAndPingsButNoEmptyMessage() throws Exception {
+        store.findsNothingYet = true;
+        try (Socket socket = open()) {
+            new Frames()
+                    .add(Http2FrameTypes.SETTINGS, 0, 0)
+                    .call(1, "/umadb.v1.DCB/Subscribe")
+                    .add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, 1, prefixed(new byte[0]))
+                    .call(3, "/umadb.v1.DCB/Read")
+                    .add(Http2FrameTypes.DATA, Http2Flags.END_STREAM, 3, prefixed(new byte[0]))
+                    .sendTo(socket);
+
+            // Before the node would ping to find out whether the client lives.
+            socket.setSoTimeout(25_000);
+            int headers = 0;
+            for (int pings = 0; pings < 2 || headers < 2; ) {
+                Frame frame = next(socket);
+                assertThat(frame.type() == Http2FrameTypes.DATA || isTrailers(frame))
+                        .isFalse();
+                if (frame.type() == Http2FrameTypes.HEADERS) headers++;
+                if (frame.type() == Http2FrameTypes.PING) pings++;
+            }
+        }
+    }
+
     private void assertServes() {
         assertThat(StoreGrpc.newBlockingStub(connect())
                         .append(ToWire.append(Append.of(Event.of("After"))))
@@ -317,8 +343,10 @@ class Http2Test extends GatewayTest {
 
         Frames call(int stream, String method, String... namesAndValues) throws Http2Exception {
             ByteBuf block = Unpooled.buffer();
-            var headers =
-                    new DefaultHttp2Headers(false).method("POST").scheme("http").path("/kestrel.v1.Store/" + method);
+            var headers = new DefaultHttp2Headers(false)
+                    .method("POST")
+                    .scheme("http")
+                    .path(method.startsWith("/") ? method : "/kestrel.v1.Store/" + method);
             for (int i = 0; i < namesAndValues.length; i += 2) headers.add(namesAndValues[i], namesAndValues[i + 1]);
             hpack.encodeHeaders(
                     stream, headers.set("content-type", "application/grpc").set("grpc-timeout", "9S"), block);

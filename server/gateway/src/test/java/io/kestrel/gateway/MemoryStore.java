@@ -118,6 +118,8 @@ public final class MemoryStore implements EventStore, Administration {
     volatile int failAfterPages = Integer.MAX_VALUE;
     /** While it is set, a streamed read finds nothing yet. */
     volatile boolean searching;
+    /** While it is set, a stream's search keeps pausing with nothing found. */
+    volatile boolean findsNothingYet;
 
     private final CallSampler sampler = new CallSampler();
     final MemoryAccount memory = new MemoryAccount(GatewayTest.BUDGET_BYTES, 128 << 20);
@@ -216,6 +218,13 @@ public final class MemoryStore implements EventStore, Administration {
                     LockSupport.parkNanos(5_000_000);
                 }
                 return gate.read(() -> select(selection));
+            }
+
+            @Override
+            public Page search(Selection selection, Subscription.PageGate gate) {
+                if (!findsNothingYet) return Snapshot.super.search(selection, gate);
+                LockSupport.parkNanos(50_000_000);
+                return new Page(Matches.of(List.of(), false), Position.START);
             }
 
             @Override

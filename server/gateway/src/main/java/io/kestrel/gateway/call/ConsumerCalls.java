@@ -28,6 +28,8 @@ public final class ConsumerCalls {
     /** A deadline that lies this far beyond the wait leaves time for the last question to the leader. */
     private static final long LAST_QUESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long LONG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /**
      * @param confirms whether the worker will say that it has the messages. If not, their attempts begin when they are sent.
      * @param worker its name, or empty
@@ -80,9 +82,10 @@ public final class ConsumerCalls {
     /**
      * It answers by the call's deadline. If the wait leaves no room for that, the call's timeout bounds each question to the leader.
      *
+     * @param whileWaiting runs several times a second once the wait has turned out long, to show a proxy that the call lives
      * @param answer sends the messages to the worker
      */
-    public void receive(String consumer, Receive wanted, Consumer<ReceivedMessages> answer) {
+    public void receive(String consumer, Receive wanted, Runnable whileWaiting, Consumer<ReceivedMessages> answer) {
         Duration wait = wanted.patience();
         ConsumerLimits.validateReceive(wanted.max(), wait);
         ConsumerLimits.validateWorker(wanted.worker());
@@ -90,9 +93,11 @@ public final class ConsumerCalls {
         allowed(consumer, Consistency.ANY);
         long timeoutNanos = caller.nanosLeft();
         boolean keepsDeadline = timeoutNanos - wait.toNanos() >= LAST_QUESTION_NANOS;
-        long untilNanos = System.nanoTime() + wait.toNanos();
+        long beganNanos = System.nanoTime();
+        long untilNanos = beganNanos + wait.toNanos();
         AdmissionControl admission = scoped.admission();
         while (true) {
+            if (System.nanoTime() - beganNanos > LONG_WAIT_NANOS) whileWaiting.run();
             var asking = keepsDeadline
                     ? caller
                     : new Caller(caller.client(), System.nanoTime() + timeoutNanos, caller.charge());

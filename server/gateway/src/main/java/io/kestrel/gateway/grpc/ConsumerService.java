@@ -86,6 +86,7 @@ final class ConsumerService {
                                 Duration.ofMillis(request.getWaitMillis()),
                                 request.getConfirms(),
                                 request.getWorker()),
+                        out::open,
                         received -> out.accept(MessagesCodec.write(received)));
     }
 

@@ -52,6 +52,8 @@ final class Http2Connection extends ByteToMessageDecoder {
     /** Each of these may touch every stream. */
     private static final int MOST_SETTINGS_PER_CHECK = 1000;
 
+    private static final int KEEP_ALIVE_MILLIS = 1500;
+
     private static final int CHECK_SECONDS = 30;
     private static final int MOST_SILENT_CHECKS = 3;
     private static final int MOST_IDLE_CHECKS = 10;
@@ -70,6 +72,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     private final Queue<GrpcStream> senders = new ArrayDeque<>();
 
     private @Nullable Future<?> checks;
+    private @Nullable Future<?> keepAlive;
     private int lastStreamId;
     private int firstSendWindow = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
     private int unacknowledgedBytes;
@@ -152,6 +155,7 @@ final class Http2Connection extends ByteToMessageDecoder {
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         failed = true;
         if (checks != null) checks.cancel(false);
+        if (keepAlive != null) keepAlive.cancel(false);
         for (GrpcStream stream : List.copyOf(streams.values())) stream.end();
         senders.clear();
         writer.flush();
@@ -228,6 +232,22 @@ final class Http2Connection extends ByteToMessageDecoder {
         silentChecks++;
     }
 
+    /**
+     * A proxy cuts a call on which it hears nothing. A message will not do, since UmaDB's clients take an empty one for the
+     * end of a stream, and nor will empty DATA frames, which many peers take for an attack.
+     */
+    private void keepCallsAlive() {
+        keepAlive = null;
+        if (streams.isEmpty()) return;
+        if (writer.wasSilent() && channel.isWritable()) writer.ping(false, 0);
+        scheduleKeepAlive();
+    }
+
+    private void scheduleKeepAlive() {
+        if (keepAlive == null)
+            keepAlive = channel.eventLoop().schedule(this::keepCallsAlive, KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
     private void open(int id, Http2Headers headers) throws Http2Exception {
         if (id % 2 == 0) throw Http2Exception.connectionError(PROTOCOL_ERROR, "a client's streams have odd ids");
         if (goingAway || streams.size() >= MOST_STREAMS) {
@@ -238,6 +258,7 @@ final class Http2Connection extends ByteToMessageDecoder {
         idleChecks = 0;
         var stream = new GrpcStream(this, id, firstSendWindow);
         streams.put(id, stream);
+        scheduleKeepAlive();
         onCall.accept(stream, headers);
     }
 

@@ -35,6 +35,7 @@ final class Http2Writer {
     private final Runnable flush = this::flush;
     private @Nullable ByteBuf out;
     private long windowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+    private boolean hasWritten;
 
     Http2Writer(Channel channel, Runnable onFlushed) {
         this.channel = channel;
@@ -95,6 +96,13 @@ final class Http2Writer {
         frame(Http2FrameTypes.PING, answer ? Http2Flags.ACK : 0, 0, Long.BYTES).writeLong(data);
     }
 
+    /** Whether it has had no frame to write since this was last asked. */
+    boolean wasSilent() {
+        boolean silent = !hasWritten;
+        hasWritten = false;
+        return silent;
+    }
+
     void reset(int stream, Http2Error why) {
         frame(Http2FrameTypes.RST_STREAM, 0, stream, Integer.BYTES).writeInt((int) why.code());
     }
@@ -109,6 +117,7 @@ final class Http2Writer {
         ByteBuf full = out;
         out = null;
         if (full == null) return;
+        hasWritten = true;
         channel.writeAndFlush(hasBacklog() ? trimmed(full) : full, channel.voidPromise());
         if (isClogged()) channel.config().setAutoRead(false);
         onFlushed.run();

@@ -103,6 +103,7 @@ final class StoreService {
         Snapshot snapshot = call.snapshot(consistency(request.hasAtLeast(), request.getAtLeast(), call));
         String history = ToWire.uuid(call.history());
         if (selection.mode() == Selection.Mode.COUNT) {
+            out.open();
             out.accept(new EventPage(call.count(snapshot, selection), snapshot.head(), history));
             return;
         }

@@ -4,6 +4,8 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.call.Call;
 import io.kestrel.gateway.call.ConsumerCalls;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.ConsumerMessage;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import io.netty.handler.codec.http.HttpMethod;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Defines consumers, and serves their workers. A worker changes what others get, so its token must be one that may append. */
 final class ConsumerRoutes {
@@ -72,11 +75,17 @@ final class ConsumerRoutes {
 
     private static void receive(Request request, Call call, Response response) {
         var wanted = request.hasBody() ? request.json(ConsumerJson::receive) : ConsumerJson.ONE_AT_ONCE;
-        call.consumers()
-                .receive(
-                        nameIn(request),
-                        wanted,
-                        received -> sendList(response, "messages", received.messages(), ConsumerJson::write));
+        Consumer<List<ConsumerMessage>> send =
+                messages -> sendList(response, "messages", messages, ConsumerJson::write);
+        try {
+            call.consumers()
+                    .receive(
+                            nameIn(request), wanted, response::keepAlive, received -> send.accept(received.messages()));
+        } catch (InvalidRequestException | UnavailableException failure) {
+            if (!response.awaitsContent()) throw failure;
+            // It is too late for another status. The worker's next call gets that, if the cause lasts.
+            send.accept(List.of());
+        }
     }
 
     private static Map<String, Object> confirm(Request request, ConsumerCalls calls) {

@@ -43,8 +43,10 @@ final class DcbRoutes {
         response.json(out -> out.array(() -> call.scan(
                 snapshot,
                 selection,
-                (events, _) -> events.forEach(stored ->
-                        out.object(() -> out.field("position", cursors.cursorOf(stored.position()))
+                new JsonPages(
+                        response,
+                        out,
+                        stored -> out.object(() -> out.field("position", cursors.cursorOf(stored.position()))
                                 .storedFields(stored))))));
     }
 

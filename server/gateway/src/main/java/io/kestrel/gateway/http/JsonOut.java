@@ -129,6 +129,11 @@ final class JsonOut {
         return write(() -> json.writeRaw(text));
     }
 
+    /** Passes on what it holds, which then ends between two values. */
+    void flush() {
+        write(json::flush);
+    }
+
     void close() {
         write(json::close);
     }

@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * them. If it fails half way the connection is closed with no last chunk, so it cannot be mistaken for whole.
  */
 final class Response {
+    private static final String JSON = "application/json";
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final long LONGEST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Channel channel;
     private final boolean chunksAllowed;
@@ -45,7 +48,9 @@ final class Response {
     private HttpResponseStatus status = HttpResponseStatus.OK;
     private Runnable awaitWritable = () -> {};
     private @Nullable Cursors cursors;
+    private long flushedNanos = System.nanoTime();
     private boolean begun;
+    private boolean hasContent;
     private boolean toEventSource;
     private boolean closesIfRefused;
 
@@ -76,17 +81,34 @@ final class Response {
     }
 
     void json(HttpResponseStatus newStatus, Consumer<JsonOut> content) {
-        if (begun) {
+        if (begun && !(awaitsContent() && newStatus.equals(status))) {
             channel.close();
             return;
         }
+        hasContent = true;
         status = newStatus;
         body.buffer.reset();
-        header("Content-Type", "application/json");
+        header("Content-Type", JSON);
         JsonOut out = new JsonOut(body, cursors);
         content.accept(out);
         out.raw("\n").close();
         finish();
+    }
+
+    /**
+     * Sends a space if nothing has left for a while, or a proxy would cut the call. That settles the status as 200. Call it only
+     * before the JSON or between its values.
+     */
+    void keepAlive() {
+        if (System.nanoTime() - flushedNanos < LONGEST_SILENCE_NANOS) return;
+        if (!begun) header("Content-Type", JSON);
+        body.write(' ');
+        flush();
+    }
+
+    /** Whether it has sent a status of 200, and nothing but spaces since. */
+    boolean awaitsContent() {
+        return begun && !hasContent;
     }
 
     /** Whether its status lays the blame on the node. */
@@ -114,6 +136,7 @@ final class Response {
         // Otherwise nginx, and proxies that compress, hold events back until a buffer is full.
         header("Cache-Control", "no-cache, no-transform");
         header("X-Accel-Buffering", "no");
+        hasContent = true;
     }
 
     /** Sends the next piece of such a body. No buffer is kept until the next, which may be long in coming. */
@@ -133,6 +156,7 @@ final class Response {
             channel.write(head);
         }
         channel.writeAndFlush(new DefaultHttpContent(body.take()));
+        flushedNanos = System.nanoTime();
         awaitWritable.run();
     }
 

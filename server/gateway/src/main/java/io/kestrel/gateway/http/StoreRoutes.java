@@ -135,7 +135,13 @@ final class StoreRoutes {
                     read,
                     snapshot.head(),
                     response,
-                    (each, out) -> select(call, snapshot, each, counts, read.wholeAppends(), out));
+                    (each, out) -> select(
+                            call,
+                            snapshot,
+                            each,
+                            counts,
+                            out,
+                            new JsonPages(response, out, event -> out.event(event, read.wholeAppends()))));
         } catch (RuntimeException e) {
             HttpAnswers.sendFailure(response, e);
         }
@@ -164,20 +170,13 @@ final class StoreRoutes {
     }
 
     private static void select(
-            Call call,
-            Snapshot snapshot,
-            Selection selection,
-            Iterator<Matches> counts,
-            boolean wholeAppends,
-            JsonOut out) {
+            Call call, Snapshot snapshot, Selection selection, Iterator<Matches> counts, JsonOut out, JsonPages pages) {
         if (!selection.mode().returnsEvents()) {
             writeShort(selection, counts.next(), out);
             return;
         }
         var truncated = new AtomicBoolean();
-        out.name("events")
-                .array(() -> truncated.set(call.scan(
-                        snapshot, selection, (events, _) -> events.forEach(event -> out.event(event, wholeAppends)))));
+        out.name("events").array(() -> truncated.set(call.scan(snapshot, selection, pages)));
         out.field("truncated", truncated.get());
     }
 

@@ -60,7 +60,7 @@ public final class UmaService {
         return answer.build();
     }
 
-    private static void read(Uma.ReadRequest request, Call call, Consumer<Uma.ReadResponse> out) {
+    private static void read(Uma.ReadRequest request, Call call, Service.Out<Uma.ReadResponse> out) {
         var read = UmaRead.of(request, call.numbering());
         call.validate(read.selection().query());
         call.countAsRead(List.of(read.selection()));
@@ -71,7 +71,9 @@ public final class UmaService {
                         events,
                         request.getBatchSize(),
                         read.cursors(),
-                        batch -> out.accept(read.page(view.head(), batch))));
+                        batch -> out.accept(read.page(view.head(), batch))),
+                // Only its headers, since these clients take an empty page for the last.
+                out::open);
         if (sent == 0) out.accept(read.page(view.head(), List.of()));
     }
 

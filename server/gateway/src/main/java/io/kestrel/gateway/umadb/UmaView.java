@@ -52,28 +52,34 @@ final class UmaView {
         return snapshot.head();
     }
 
-    /** Hands over pages, none of them empty, and returns how many events they held. */
-    long scan(Selection selection, Consumer<List<StoredEvent>> sink) {
+    /**
+     * Hands over pages, none of them empty, and returns how many events they held.
+     *
+     * @param onEmptyPage runs in place of {@code sink}
+     */
+    long scan(Selection selection, Consumer<List<StoredEvent>> sink, Runnable onEmptyPage) {
         call.validate(selection.query());
-        return walk(selection, sink);
+        return walk(new Walk(selection, sink, onEmptyPage));
     }
 
     /** That of the last event that a client can see, whatever its token's scope. */
     @Nullable
     Position lastPosition() {
         List<Position> found = new ArrayList<>();
-        walk(Selection.latest(Query.ALL), events -> found.add(events.getFirst().position()));
+        walk(new Walk(
+                Selection.latest(Query.ALL),
+                events -> found.add(events.getFirst().position()),
+                () -> {}));
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    private long walk(Selection selection, Consumer<List<StoredEvent>> sink) {
-        var walk = new Walk(selection, sink);
+    private long walk(Walk walk) {
         boolean more = true;
-        while (more && walk.shown < selection.limit()) {
+        while (more && walk.shown < walk.limit) {
             // Markers count against the store's limit but not the client's. Asking for more each time keeps a long run
             // of them cheap.
             more = call.scanBeyondScope(
-                    snapshot, walk.rest.limit(Math.max(selection.limit() - walk.shown, walk.hidden)), walk);
+                    snapshot, walk.rest.limit(Math.max(walk.limit - walk.shown, walk.hidden)), walk);
         }
         return walk.shown;
     }
@@ -81,7 +87,7 @@ final class UmaView {
     @Nullable
     StoredEvent first(Selection selection) {
         List<StoredEvent> found = new ArrayList<>();
-        scan(selection.limit(1), found::addAll);
+        scan(selection.limit(1), found::addAll, () -> {});
         return found.isEmpty() ? null : found.getFirst();
     }
 
@@ -96,11 +102,13 @@ final class UmaView {
     private static final class Walk implements Call.PageSink {
         private final long limit;
         private final Consumer<List<StoredEvent>> sink;
+        private final Runnable onEmptyPage;
         private Selection rest;
         private long shown;
         private long hidden;
 
-        Walk(Selection selection, Consumer<List<StoredEvent>> sink) {
+        Walk(Selection selection, Consumer<List<StoredEvent>> sink, Runnable onEmptyPage) {
+            this.onEmptyPage = onEmptyPage;
             this.limit = selection.limit();
             this.sink = sink;
             this.rest = selection;
@@ -108,14 +116,18 @@ final class UmaView {
 
         @Override
         public void accept(List<StoredEvent> events, boolean truncated) {
-            if (events.isEmpty()) return;
+            if (events.isEmpty()) {
+                onEmptyPage.run();
+                return;
+            }
             Position reached = events.getLast().position();
             rest = rest.mode() == Selection.Mode.BACKWARDS ? rest.before(reached) : rest.after(reached);
             List<StoredEvent> visible = withoutMarkers(events);
             hidden += events.size() - visible.size();
             visible = visible.subList(0, (int) Math.min(visible.size(), limit - shown));
             shown += visible.size();
-            if (!visible.isEmpty()) sink.accept(visible);
+            if (visible.isEmpty()) onEmptyPage.run();
+            else sink.accept(visible);
         }
     }
 }

@@ -86,7 +86,8 @@ class ConsumerCallsTest {
         var calls = new ConsumerCalls(
                 new ScopedStore(admission, permit, caller), admission.cursors().numbering(null), () -> {});
         var wanted = new ConsumerCalls.Receive(1, Duration.ofMinutes(1), confirms, "");
-        return CompletableFuture.runAsync(() -> calls.receive("mail", wanted, _ -> {}), Thread::startVirtualThread);
+        return CompletableFuture.runAsync(
+                () -> calls.receive("mail", wanted, () -> {}, _ -> {}), Thread::startVirtualThread);
     }
 
     private static <T> T proxy(Class<T> type, InvocationHandler handler) {
