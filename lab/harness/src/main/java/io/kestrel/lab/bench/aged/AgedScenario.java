@@ -203,7 +203,7 @@ public final class AgedScenario implements Scenario {
         try (KestrelClient client = bed.newClient(ApplicationServers.DEADLINE)) {
             for (int i = 0; i < QUESTIONS_ABOUT_THE_PAST; i++) {
                 String fan = "fan:" + fans.ofOnSale().fans().apply(random.nextInt(fans.active()));
-                Selection past = Selection.count(Query.tagged(fan)).before(Position.of(pastEnd.value() + 1));
+                Selection past = Selection.count(Query.tagged(fan)).before(pastEnd.next());
                 long found = client.read(Read.of(past)).first().count();
                 if (found < 2 * PastEntries.LEAST_HOLDS)
                     bed.ledger().wrongAnswer(fan + " has only " + found + " old events");

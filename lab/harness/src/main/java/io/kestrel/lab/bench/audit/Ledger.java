@@ -58,7 +58,7 @@ public final class Ledger {
         }
     }
 
-    private final long start;
+    private final Position start;
     private final Map<Long, AtomicIntegerArray> pages = new ConcurrentHashMap<>();
     private final Map<Event, Doubt> doubts = new ConcurrentHashMap<>();
     private final List<SubscriberDigest> subscriberDigests = new CopyOnWriteArrayList<>();
@@ -70,12 +70,13 @@ public final class Ledger {
 
     /** @param start the head before the run; whatever follows it must be accounted for here */
     public Ledger(Position start) {
-        this.start = start.value();
-        highest = new AtomicLong(this.start);
+        this.start = start;
+        highest = new AtomicLong(start.value());
     }
 
+    /** It keeps its history, so a client takes it beyond a fork too. */
     public Position start() {
-        return Position.of(start);
+        return start;
     }
 
     public void acknowledged(AppendResult.Committed answer, List<Event> events) {
@@ -145,7 +146,7 @@ public final class Ledger {
 
     /** Registers a subscriber that starts at {@link #start} and follows one tag, or with null everything. */
     public SubscriberDigest subscriberDigest(@Nullable String tag) {
-        var subscriberDigest = new SubscriberDigest(tag, start);
+        var subscriberDigest = new SubscriberDigest(tag, start.value());
         subscriberDigests.add(subscriberDigest);
         return subscriberDigest;
     }
@@ -197,7 +198,7 @@ public final class Ledger {
     private boolean fits(AppendResult.Committed answer, int events) {
         long first = answer.first().value();
         long last = answer.last().value();
-        if (first > start && last - first + 1 == events) return true;
+        if (first > start.value() && last - first + 1 == events) return true;
         violations.add("an append of %s events was acknowledged at %s to %s".formatted(events, first, last));
         return false;
     }

@@ -13,10 +13,13 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The log as one running node serves it, with no other node to fall back on. */
 public final class NodeCopy implements LogCopy {
@@ -56,8 +59,15 @@ public final class NodeCopy implements LogCopy {
     /** On a connection of its own, so that several reads are decoded on several threads. */
     @Override
     public void read(long after, long through, Consumer<StoredEvent> reader) {
-        try (NodeHandle node = NodeHandle.open(runtime, address, credentials)) {
+        try (NodeHandle node = NodeHandle.open(runtime, address, credentials, history())) {
             read(node, after, through, reader);
+        }
+    }
+
+    /** The audit counts in positions, which a node takes for cursors unless their history is named. */
+    private @Nullable UUID history() {
+        try (NodeHandle node = NodeHandle.open(runtime, address, credentials)) {
+            return persist(node.status(TIMEOUT), () -> node.status(TIMEOUT)).history();
         }
     }
 
@@ -81,10 +91,14 @@ public final class NodeCopy implements LogCopy {
         return Read.of(page.limit(PAGE_EVENTS)).with(Consistency.atLeast(Position.of(through)));
     }
 
-    /** A node that is busy, or still catching up, is asked again. */
     private static ReadResult answerTo(NodeHandle node, Read read, CompletableFuture<ReadResult> firstTry) {
+        return persist(firstTry, () -> node.read(read, TIMEOUT));
+    }
+
+    /** A node that is busy, or still catching up, is asked again. */
+    private static <T> T persist(CompletableFuture<T> firstTry, Supplier<CompletableFuture<T>> again) {
         long deadline = System.nanoTime() + RETRY_FOR.toNanos();
-        for (CompletableFuture<ReadResult> attempt = firstTry; ; attempt = node.read(read, TIMEOUT)) {
+        for (CompletableFuture<T> attempt = firstTry; ; attempt = again.get()) {
             try {
                 return attempt.join();
             } catch (CompletionException e) {

@@ -106,10 +106,10 @@ public final class ConsumersScenario implements Scenario {
             for (Path notes : workers.keySet()) handled.addAll(Handling.allIn(notes));
             handled.removeIf(one -> one.position() > end.value());
             var audit = new HandlingAudit(handled);
-            List<String> violations = new ArrayList<>(audit.violations(client.read(
-                            Read.of(Selection.count(HOLDS).after(after).before(Position.of(end.value() + 1))))
-                    .first()
-                    .count()));
+            List<String> violations = new ArrayList<>(audit.violations(
+                    client.read(Read.of(Selection.count(HOLDS).after(after).before(end.next())))
+                            .first()
+                            .count()));
             violations.addAll(sale.stopAndAudit());
             Figures.addLoad(run.report().audited(violations), beside);
             Figures.noteFailures(run.report(), sale.meter());

@@ -39,7 +39,7 @@ final class CatchUpReader implements AutoCloseable {
     CatchUpReader(TestBed bed, String address) {
         ledger = bed.ledger();
         Selection views = Selection.count(Query.tagged("channel:web"))
-                .before(Position.of(ledger.start().value() + 1));
+                .before(ledger.start().next());
         ofThePast = Read.of(views);
         cluster = bed.newClient(ApplicationServers.DEADLINE);
         rightCount = cluster.read(ofThePast).first().count();
