@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore has kept two events, and two more have come since. So 3 is a lost cursor, and the event at 3 has {@code base + 1}. */
 class CursorGuardTest extends HttpAppendFixture {
@@ -109,6 +111,48 @@ class CursorGuardTest extends HttpAppendFixture {
         assertThat(exchange.ask(RawExchange.read(2, Selection.count(Query.ALL).after(Position.of(LOST))))
                         .toString())
                 .contains(REFUSAL);
+    }
+
+    /** As from a second restore of the same backup, or from a lost history whose founder's clock was ahead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCursorOfAHistoryWithALaterBaseIsNotTakenForUpToDate(boolean hasForked) {
+        long foreign = base + 1_000_000;
+        if (!hasForked) {
+            store.history = store.ancestors.getFirst().history();
+            store.ancestors = List.of();
+        }
+        var selection = Selection.events(Query.ALL).after(Position.of(foreign));
+
+        assertThat(List.of(
+                        post("/v1/read", "{'after':%d}".formatted(foreign)),
+                        post("/v1/read", "{'after':%d,'consistency':'any'}".formatted(foreign)),
+                        post("/v1/read", "{'queries':[{},{'after':%d,'count':true}]}".formatted(foreign)),
+                        post("/v1/count", "{'after':%d}".formatted(foreign)),
+                        get("/v1/subscribe?after=" + foreign),
+                        dcbRead("{\"from\":%d}".formatted(foreign))))
+                .allSatisfy(answer -> {
+                    assertThat(answer.status()).as("%s", answer).isEqualTo(422);
+                    assertThat(answer.json().toString()).contains("beyond_head");
+                });
+        List<ThrowingCallable> calls = List.of(
+                () -> grpc.read(Wire.Read.newBuilder()
+                        .addSelections(ToWire.selection(selection))
+                        .build()),
+                () -> grpc.scan(Wire.ScanRequest.newBuilder()
+                                .setSelection(ToWire.selection(selection))
+                                .build())
+                        .next(),
+                () -> grpc.subscribe(Wire.SubscribeRequest.newBuilder()
+                                .setAfter(foreign)
+                                .build())
+                        .next());
+        calls.forEach(call -> assertThatThrownBy(call).hasMessageContaining("beyond the end of the log"));
+        assertThat(new RawExchange(connect())
+                        .ask(RawExchange.read(1, selection))
+                        .getInvalid()
+                        .getKind())
+                .isEqualTo(Wire.Invalid.Kind.BEYOND_HEAD);
     }
 
     @Test

@@ -179,6 +179,21 @@ class TagReadsTest extends GatewayTest {
             assertThat(exchange.ask(lost).getInvalid().getKind()).isEqualTo(Wire.Invalid.Kind.OTHER_HISTORY);
     }
 
+    /** Our clients convert a cursor of a history with a later base to such a position. */
+    @Test
+    void afterAForkAReadFromBeyondTheHeadIsInvalid() {
+        store.restore();
+        commit(Event.of("Sold", "seat:é"));
+
+        exchange.sendBytes(Wire.Requests.newBuilder()
+                .addRequests(request(1, Read.of(SEAT.after(Position.of(1000))).with(Consistency.ANY)))
+                .setHistory(store.history.toString())
+                .build()
+                .toByteArray());
+
+        assertThat(exchange.replies(1).getFirst().getInvalid().getKind()).isEqualTo(Wire.Invalid.Kind.BEYOND_HEAD);
+    }
+
     @Test
     void aReadForAnotherHistoryIsInvalid() {
         exchange.sendBytes(Wire.Requests.newBuilder()

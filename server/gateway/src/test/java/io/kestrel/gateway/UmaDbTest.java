@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -511,6 +512,25 @@ class UmaDbTest extends GatewayTest {
                 () -> append(unless(SEAT, 3).addEvents(sold())));
         for (Executable call : lost)
             assertThat(assertThrows(StatusRuntimeException.class, call)).hasMessageContaining("3 is no cursor");
+    }
+
+    /** With a head, the reader would append on the strength of events that this log never had. */
+    @Test
+    void aCursorOfAHistoryWithALaterBaseIsRefused() {
+        long foreign = store.restore() + 1_000_000;
+        store.add(2, Event.of("A"));
+
+        List<Executable> calls = List.of(
+                () -> uma.read(read().setStart(foreign + 1).build()).next(),
+                () -> uma.read(read().setAfter(foreign).build()).next(),
+                () -> uma.withDeadlineAfter(1, TimeUnit.MINUTES)
+                        .subscribe(Uma.SubscribeRequest.newBuilder()
+                                .setAfter(foreign)
+                                .build())
+                        .next());
+        for (Executable call : calls)
+            assertThat(assertThrows(StatusRuntimeException.class, call))
+                    .hasMessageContaining("beyond the end of the log");
     }
 
     @Test

@@ -316,10 +316,13 @@ public final class AdmissionControl {
         return permit.stillHoldsFor(consistency, new ScopedStore(this, permit, caller).lookUp(key, consistency));
     }
 
-    public CompletableFuture<ReadResult> read(Read read, Permit permit, Caller caller) {
+    public CompletableFuture<ReadResult> read(Read read, Numbering numbering, Permit permit, Caller caller) {
         Limits.validate(read);
         ScopeCheck.require(permit, read);
-        return permit.stillHoldsFor(read.consistency(), store.read(read, caller));
+        return numbering.reaching(
+                read.consistency(),
+                wanted -> permit.stillHoldsFor(wanted, store.read(read.with(wanted), caller)),
+                ReadResult::head);
     }
 
     /** The store promises that this neither throws nor fails. If it ever does, only Unknown is sure to be true. */

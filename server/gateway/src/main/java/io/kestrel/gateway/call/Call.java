@@ -379,12 +379,11 @@ public final class Call {
 
     /** Does not block. The future completes on one of the node's threads. */
     public CompletableFuture<ReadResult> submit(Read read) {
-        CompletableFuture<ReadResult> answer = admission.read(read, permit, caller);
+        CompletableFuture<ReadResult> answer = admission.read(read, numbering(), permit, caller);
         Charge charge = caller.charge().retain();
         return answer.handle((result, failure) -> {
             try {
                 if (failure != null) throw AdmissionControl.explain(failure);
-                numbering().requireCurrent();
                 long bytes = AnswerSize.of(result);
                 if (!AnswerSize.tryCharge(charge, bytes)) throw AdmissionControl.noRoomForAnswer(charge, bytes);
                 return result;
@@ -401,10 +400,12 @@ public final class Call {
     }
 
     public Snapshot snapshot(Consistency consistency) {
-        Snapshot snapshot = permit.stillHoldsFor(consistency, admission.store().snapshot(consistency, caller))
+        return numbering()
+                .reaching(
+                        consistency,
+                        wanted -> permit.stillHoldsFor(wanted, admission.store().snapshot(wanted, caller)),
+                        Snapshot::head)
                 .join();
-        numbering().requireCurrent();
-        return snapshot;
     }
 
     /** Lets its scans and subscriptions of the whole log have the log's blocks as they are stored. */
@@ -492,6 +493,7 @@ public final class Call {
             Consumer<Delivery> sink,
             Subscription.@Nullable Shortcut liveSink) {
         validate(query);
+        if (numbering().doubt(after)) snapshot(Consistency.ANY);
         long names = query.items().stream()
                 .mapToLong(item -> item.tags().size() + item.types().size())
                 .sum();

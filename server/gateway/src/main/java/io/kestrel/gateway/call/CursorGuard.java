@@ -45,6 +45,11 @@ public final class CursorGuard {
                         && cursors.find(number).isPresent());
     }
 
+    /** For the fast path of reads, which must pass on what {@link Numbering#reaching} would doubt. */
+    public boolean isInDoubt(long after, long head) {
+        return after > head && Numbering.mayBeForeign(store.history(), after);
+    }
+
     public boolean hasOnlyPositions(@Nullable UUID pinned, FlatGroup group) {
         long furthest = 0;
         for (int member = FlatGroup.SHARED; member < group.members(); member++) {

@@ -1,11 +1,13 @@
 package io.kestrel.gateway.call;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Cursors;
 import io.kestrel.model.Group;
+import io.kestrel.model.HistoryIds;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ public final class Numbering {
     private final @Nullable UUID history;
     private final @Nullable Cursors cursors;
     private final boolean isNamed;
+
+    /** The furthest {@link #readAfter} that may be another history's cursor. Only the thread that takes the request in writes it. */
+    private volatile Position doubted = Position.START;
 
     Numbering(EventStore store, @Nullable UUID history, @Nullable Cursors cursors, boolean isNamed) {
         this.store = store;
@@ -82,7 +88,55 @@ public final class Numbering {
         if (!before.equals(Position.END) && before.value() > 0)
             before = Position.of(
                     position("before", Position.of(before.value() - 1)).value() + 1);
-        return sent.after(position("after", sent.after())).before(before);
+        return sent.after(readAfter(sent.after())).before(before);
+    }
+
+    /** For the {@code after} of a read or a subscription, whose answer must then come from {@link #reaching}. */
+    public Position readAfter(Position sent) {
+        Position after = position("after", sent);
+        doubt(after);
+        return after;
+    }
+
+    /** Returns whether {@link #reaching} has more to check than before. */
+    boolean doubt(Position after) {
+        if (!after.isAfter(doubted) || !mayBeForeign(history, after.value())) return false;
+        doubted = after;
+        return true;
+    }
+
+    /**
+     * The cursor of a history with a later base, such as another restore of the same backup, converts to a position beyond the head. Our
+     * clients convert before they send, so this holds where the history is named too.
+     */
+    static boolean mayBeForeign(@Nullable UUID history, long position) {
+        return position != Long.MAX_VALUE
+                && (Cursors.isBeyondPositions(position) || (history != null && HistoryIds.hasParent(history)));
+    }
+
+    /**
+     * An answer from this call's history, whose head has reached every {@code after} that may be foreign. An empty one would tell the
+     * reader that what it has built is up to date. A node may only be lagging, so it takes a fresh head to refuse.
+     */
+    <T> CompletableFuture<T> reaching(
+            Consistency wanted, Function<Consistency, CompletableFuture<T>> ask, Function<T, Position> headOf) {
+        return ask.apply(wanted).thenCompose(first -> {
+            requireCurrent();
+            if (!doubted.isAfter(headOf.apply(first))) return CompletableFuture.completedFuture(first);
+            return ask.apply(Consistency.FRESH).thenApply(fresh -> {
+                requireCurrent();
+                if (doubted.isAfter(headOf.apply(fresh))) throw beyondTheHead();
+                return fresh;
+            });
+        });
+    }
+
+    private static InvalidRequestException beyondTheHead() {
+        return new InvalidRequestException(
+                new Invalid(
+                        Invalid.Kind.BEYOND_HEAD,
+                        "after",
+                        "lies beyond the end of the log, and may be a cursor of another history. Drop what was built from it, and read again"));
     }
 
     public Read read(Read sent) {

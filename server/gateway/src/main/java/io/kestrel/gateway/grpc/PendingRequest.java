@@ -134,8 +134,8 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
                 yield append(FlatGroup.of(group), permit, caller);
             }
             case ExchangeRequest.Reading(Read read) -> {
-                CompletableFuture<ReadResult> answer =
-                        admission.read(numbering().read(read), permit, caller);
+                Numbering numbering = numbering();
+                CompletableFuture<ReadResult> answer = admission.read(numbering.read(read), numbering, permit, caller);
                 admission.sampler().read(permit.token().name(), read.selections());
                 yield answer;
             }

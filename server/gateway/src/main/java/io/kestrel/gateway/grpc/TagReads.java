@@ -111,7 +111,9 @@ final class TagReads {
     private boolean answer(TagRead read, IndexAccess index, IndexView view, long arrivalNanos) {
         try {
             for (int i = 0; i < read.size(); i++) {
-                if (!lookUp(read.array(), read.question(i), view)) return false;
+                TagRead.Question question = read.question(i);
+                if (admission.cursors().isInDoubt(question.after(), view.head())
+                        || !lookUp(read.array(), question, view)) return false;
             }
         } catch (OutOfTimeException | DamagedIndexException | IndexClosedException _) {
             return false;
@@ -203,7 +205,10 @@ final class TagReads {
         private boolean tryAnswer(IndexView view) {
             if (!isServedBy(view) || !mayRead(pinned) || !stream.isReady()) return false;
             TagRead read = queue.read;
-            boolean answered = read.parse(request, 0, request.length) && answer(read, index, view, arrivalNanos);
+            // The node may have entered another history meanwhile.
+            boolean answered = read.parse(request, 0, request.length)
+                    && hasOnlyPositions(read, pinned)
+                    && answer(read, index, view, arrivalNanos);
             read.forget();
             return answered;
         }

@@ -80,7 +80,7 @@ public final class UmaService {
     private static void subscribe(Uma.SubscribeRequest request, Call call, Service.Out<Uma.SubscribeResponse> out) {
         FromWire.requireKnownFields(request);
         Query query = UmaWire.query(request.getQuery());
-        Position after = call.numbering().position("after", FromWire.position("after", request.getAfter()));
+        Position after = call.numbering().readAfter(FromWire.position("after", request.getAfter()));
         Cursors cursors = call.numbering().requireCursors();
         // These clients may wait for a position that does not exist yet, for longer than our deadline.
         Position head = call.snapshot(Consistency.ANY).head();
