@@ -440,6 +440,11 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public Timings timings() {
+        return new Timings(Map.of(), Map.of(), Map.of());
+    }
+
+    @Override
     public DiskSpace diskSpace() {
         return new DiskSpace(1, 2);
     }

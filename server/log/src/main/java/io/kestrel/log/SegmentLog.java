@@ -9,6 +9,7 @@ import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.compress.ZstdFrames;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.PendingReads;
+import io.kestrel.log.io.SampledTimer;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.read.DroppedLogException;
 import io.kestrel.log.read.LogReader;
@@ -230,6 +231,11 @@ public final class SegmentLog implements AutoCloseable {
 
     public LogPrefix prefix() {
         return prefix;
+    }
+
+    /** Of each write of entries, with its syncs. */
+    public SampledTimer syncTimes() {
+        return writer.syncTimes();
     }
 
     /** The last synced entry, or 0. */

@@ -102,6 +102,11 @@ record CurrentStore(Supplier<EventStore> current, Supplier<@Nullable String> why
     }
 
     @Override
+    public void leftGateway(long arrivalNanos) {
+        current.get().leftGateway(arrivalNanos);
+    }
+
+    @Override
     public CallSampler sampler() {
         return current.get().sampler();
     }

@@ -105,6 +105,15 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     }
 
     @Override
+    public Timings timings() {
+        NodeRuntime current = runtime.get();
+        return new Timings(
+                current.workers().stages().details(),
+                current.state().log().syncTimes().details(),
+                current.network().roundTrips().details());
+    }
+
+    @Override
     public DiskSpace diskSpace() {
         try {
             return DiskSpace.of(Files.getFileStore(folder));

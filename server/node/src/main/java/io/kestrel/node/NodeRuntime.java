@@ -71,6 +71,7 @@ final class NodeRuntime implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
 
     private final Deque<AutoCloseable> parts;
+    private final PeerNetwork network;
     private final Consensus consensus;
     private final Healing healing;
     private final Workers workers;
@@ -115,7 +116,7 @@ final class NodeRuntime implements AutoCloseable {
                         && copied.segments().install(config, incidents)
                 ? copied.segments()
                 : null;
-        PeerNetwork network = own(PeerNetwork.open(config.peer().withReplicaRights(ReplicaCalls::include)));
+        network = own(PeerNetwork.open(config.peer().withReplicaRights(ReplicaCalls::include)));
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
@@ -318,6 +319,10 @@ final class NodeRuntime implements AutoCloseable {
 
     LocalState state() {
         return state;
+    }
+
+    PeerNetwork network() {
+        return network;
     }
 
     Workers workers() {

@@ -123,6 +123,11 @@ record NodeStore(
     }
 
     @Override
+    public void leftGateway(long arrivalNanos) {
+        appends.leftGateway(arrivalNanos);
+    }
+
+    @Override
     public void answered(long arrivalNanos) {
         traffic.readAnswered(arrivalNanos);
     }

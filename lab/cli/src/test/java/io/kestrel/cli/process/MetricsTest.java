@@ -49,6 +49,13 @@ class MetricsTest extends RealProcessTest {
                 .containsEntry("kestrel_voters", 3.0);
         for (LocalNode other : cluster.allBut(follower))
             assertThat(appends(scrape(other), "conflict")).isZero();
+        assertThat(stagesPassedOn(cluster.nodes()))
+                .contains("gateway", "resolve", "bundle", "upstream", "queue", "batch", "replicate", "answer");
+        for (String name : List.of(
+                "kestrel_log_sync_seconds_count",
+                "kestrel_peer_round_trip_seconds_count",
+                "kestrel_thread_seconds_total{state=\"running\",thread=\"verdicts\"}"))
+            assertThat(cluster.nodes()).as(name).anyMatch(node -> scrape(node).getOrDefault(name, 0.0) > 0);
 
         client().admin().setRule(Rule.onPrefix("sold-out", "seat:", 0, "SeatSold"));
         at(follower).settle(sale("A2", "ada"));
@@ -87,6 +94,15 @@ class MetricsTest extends RealProcessTest {
         await(
                 "its old figures to go",
                 () -> !scrape(follower).containsKey("kestrel_consumer_lag_events{consumer=\"mail\"}"));
+    }
+
+    private static List<String> stagesPassedOn(List<LocalNode> nodes) {
+        return nodes.stream()
+                .flatMap(node -> scrape(node).entrySet().stream())
+                .filter(figure ->
+                        figure.getKey().startsWith("kestrel_append_stage_seconds_count") && figure.getValue() > 0)
+                .map(figure -> figure.getKey().split("\"")[1])
+                .toList();
     }
 
     private static double appends(Map<String, Double> figures, String answer) {

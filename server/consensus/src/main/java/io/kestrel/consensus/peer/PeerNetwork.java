@@ -6,6 +6,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.io.OffHeap;
+import io.kestrel.log.io.SampledTimer;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
@@ -110,6 +111,7 @@ public final class PeerNetwork implements AutoCloseable {
     private final BlockingQueue<Member> refusedVoters = new ArrayBlockingQueue<>(MAX_REFUSED_VOTERS);
     private final HostChoice hostChoice = new HostChoice();
     private final LongAdder sentBytes = new LongAdder();
+    private final SampledTimer roundTrips = new SampledTimer(System::nanoTime);
     private volatile @Nullable UUID history;
     private volatile int formatInUse = EntryFormat.OLDEST;
     private volatile Consumer<String> onControlLaneClosed = id -> {};
@@ -175,6 +177,11 @@ public final class PeerNetwork implements AutoCloseable {
         return sentBytes.sum();
     }
 
+    /** Of the answered calls on the control lane. Nearly all are heartbeats, which ask for no work. */
+    public SampledTimer roundTrips() {
+        return roundTrips;
+    }
+
     public @Nullable UUID history() {
         return history;
     }
@@ -226,7 +233,10 @@ public final class PeerNetwork implements AutoCloseable {
         int bytes = request.length + Frame.bytesIn(tail);
         if (bytes > MAX_MESSAGE_BYTES) return neverSent("a message of " + bytes + " bytes is too large");
         try {
-            return connectionFor(route, bytes).call(requireService(service), request, tail, timeout, takesTurn);
+            long sentNanos = System.nanoTime();
+            var answer = connectionFor(route, bytes).call(requireService(service), request, tail, timeout, takesTurn);
+            if (route.lane() == Lane.CONTROL) answer.thenRun(() -> roundTrips.ended(sentNanos));
+            return answer;
         } catch (UncheckedIOException e) {
             return neverSent("cannot open a socket: " + e.getMessage());
         }

@@ -76,6 +76,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
             boolean appends = request.ask().writes();
             permit.require(appends ? Grant.APPEND : Grant.READ);
             id = request.id();
+            if (appends) admission.store().leftGateway(arrivalNanos);
             outcome = ask(
                     request,
                     permit,

@@ -1,7 +1,6 @@
 package io.kestrel.gateway.metrics;
 
 import io.kestrel.model.NodeStatus;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +9,6 @@ record Figures(NodeStatus status) {
     /** Zero for what this kind of node does not have. */
     double number(String path) {
         return find(path) instanceof Number number ? number.doubleValue() : 0;
-    }
-
-    double[] numbers(String path) {
-        List<?> list = find(path) instanceof List<?> found ? found : List.of();
-        return list.stream().mapToDouble(each -> ((Number) each).doubleValue()).toArray();
     }
 
     @Nullable

@@ -15,10 +15,14 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -36,13 +40,16 @@ public final class Metrics {
     private final Administration admin;
     private Figures figures;
     private Administration.DiskSpace disk;
+    private Administration.Timings timings;
 
     public Metrics(AdmissionControl admission, Administration admin, ViewReports views) {
         this.admission = admission;
         this.admin = admin;
         figures = new Figures(admission.store().status());
         disk = admin.diskSpace();
+        timings = admin.timings();
         addTraffic();
+        addStages();
         addReplication();
         addDiskAndHealing();
         addArchive();
@@ -57,6 +64,7 @@ public final class Metrics {
     public synchronized byte[] scrape() {
         figures = new Figures(admission.store().status());
         disk = admin.diskSpace();
+        timings = admin.timings();
         return registry.scrape().getBytes(StandardCharsets.UTF_8);
     }
 
@@ -94,6 +102,17 @@ public final class Metrics {
         registry.getPrometheusRegistry().register(new RuleDeclines(() -> figures));
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
         gauge("in_flight_bytes", "Bytes held by requests and unwritten answers", admission::bytesInFlight);
+    }
+
+    private void addStages() {
+        histograms("append_stage_seconds", "Time that appends spend in each stage on this node, sampled", () -> {
+            Map<Labels, Map<?, ?>> stages = new HashMap<>();
+            timings.stages().forEach((stage, times) -> stages.put(Labels.of("stage", stage), times));
+            return stages;
+        });
+        histogram("log_sync_seconds", "Time to write and sync entries of the log", () -> timings.logSyncs());
+        histogram("peer_round_trip_seconds", "Round trips of this node's heartbeats", () -> timings.peerRoundTrips());
+        registry.getPrometheusRegistry().register(new ThreadTimes(Path.of("/proc/self/task")));
     }
 
     private void addReplication() {
@@ -256,6 +275,17 @@ public final class Metrics {
     }
 
     private void histogram(String name, String help, String path) {
-        registry.getPrometheusRegistry().register(new WaitHistogram("kestrel_" + name, help, path, () -> figures));
+        histograms(
+                name,
+                help,
+                () -> figures.find(path) instanceof Map<?, ?> waits ? Map.of(Labels.EMPTY, waits) : Map.of());
+    }
+
+    private void histogram(String name, String help, Supplier<Map<String, Object>> waits) {
+        histograms(name, help, () -> Map.of(Labels.EMPTY, waits.get()));
+    }
+
+    private void histograms(String name, String help, Supplier<Map<Labels, Map<?, ?>>> series) {
+        registry.getPrometheusRegistry().register(new WaitHistogram("kestrel_" + name, help, series));
     }
 }

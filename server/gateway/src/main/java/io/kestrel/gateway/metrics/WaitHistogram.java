@@ -3,30 +3,43 @@ package io.kestrel.gateway.metrics;
 import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
-/** A histogram that the node has counted already, which Micrometer has no meter for. */
-record WaitHistogram(String name, String help, String path, Supplier<Figures> figures) implements Collector {
+/**
+ * Histograms that the node has counted already, which Micrometer has no meter for.
+ *
+ * @param series each with {@code boundsMicros}, {@code counts} and {@code sumMicros}
+ */
+record WaitHistogram(String name, String help, Supplier<Map<Labels, Map<?, ?>>> series) implements Collector {
     @Override
     public MetricSnapshot collect() {
-        Figures now = figures.get();
         var histogram = HistogramSnapshot.builder().name(name).help(help);
-        long[] counts = Arrays.stream(now.numbers(path + ".counts"))
-                .mapToLong(Math::round)
-                .toArray();
-        if (counts.length == 0) return histogram.build();
-        double[] bounds = DoubleStream.concat(
-                        Arrays.stream(now.numbers(path + ".boundsMicros")).map(micros -> micros / 1e6),
-                        DoubleStream.of(Double.POSITIVE_INFINITY))
-                .toArray();
-        return histogram
-                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
-                        .sum(now.number(path + ".sumMicros") / 1e6)
-                        .build())
-                .build();
+        series.get().forEach((labels, waits) -> {
+            double[] bounds = DoubleStream.concat(
+                            numbersIn(waits.get("boundsMicros")).map(micros -> micros / 1e6),
+                            DoubleStream.of(Double.POSITIVE_INFINITY))
+                    .toArray();
+            long[] counts =
+                    numbersIn(waits.get("counts")).mapToLong(Math::round).toArray();
+            if (counts.length == 0) return;
+            histogram.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .labels(labels)
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
+                    .sum(waits.get("sumMicros") instanceof Number micros ? micros.doubleValue() / 1e6 : 0)
+                    .build());
+        });
+        return histogram.build();
+    }
+
+    private static DoubleStream numbersIn(@Nullable Object list) {
+        return list instanceof List<?> numbers
+                ? numbers.stream().mapToDouble(each -> ((Number) each).doubleValue())
+                : DoubleStream.empty();
     }
 }

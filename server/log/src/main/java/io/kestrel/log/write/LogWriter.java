@@ -7,6 +7,7 @@ import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.io.Disk;
 import io.kestrel.log.io.Quarantine;
+import io.kestrel.log.io.SampledTimer;
 import io.kestrel.log.read.LogReader;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
@@ -45,6 +46,7 @@ public final class LogWriter implements Closeable {
     private final DiskReserve reserve;
     private final HiddenEnd hiddenEnd;
     private final ActiveSegmentFile tail;
+    private final SampledTimer syncTimes = new SampledTimer(System::nanoTime);
 
     /** The end of the last segment could not be read, and is not written over. */
     private boolean tailIsClosed;
@@ -78,6 +80,10 @@ public final class LogWriter implements Closeable {
         this.tail = new ActiveSegmentFile(tailPath(), endOffset, options);
     }
 
+    public SampledTimer syncTimes() {
+        return syncTimes;
+    }
+
     public synchronized void append(List<LogEntry> entries) {
         List<LogRecord> records = toRecords(entries);
         guarded(() -> {
@@ -93,7 +99,9 @@ public final class LogWriter implements Closeable {
                     if (records.get(to).batch() instanceof Batch batch) plainBytes += batch.plainBytes();
                     last = records.get(to).header().fingerprint();
                 }
+                long beganNanos = System.nanoTime();
                 writeAndSync(records.subList(from, to));
+                syncTimes.ended(beganNanos);
             }
         });
     }

@@ -13,6 +13,7 @@ import io.kestrel.model.Vouch;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,19 @@ public interface Administration {
 
     /** Samples the calls to each member that {@link #survey} would ask, which takes up to a second. It never fails. */
     CompletableFuture<TopReport> top();
+
+    /**
+     * Histograms, each with {@code boundsMicros}, {@code counts} and {@code sumMicros}, as in a status.
+     *
+     * @param stages of appends, by name
+     */
+    record Timings(
+            Map<String, Map<String, Object>> stages,
+            Map<String, Object> logSyncs,
+            Map<String, Object> peerRoundTrips) {}
+
+    /** They are too large for every status. Each begins again when the node's store does, as after a repair. */
+    Timings timings();
 
     /** Of the volume that holds the data folder; zeros if it will not say. Blocks. */
     DiskSpace diskSpace();

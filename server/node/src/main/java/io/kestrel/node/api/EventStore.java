@@ -118,4 +118,7 @@ public interface EventStore {
 
     /** The voters, without the cost of the rest of {@link #status}. */
     List<Member> members();
+
+    /** Only for the figures: an append that arrived then is about to be handed in. */
+    default void leftGateway(long arrivalNanos) {}
 }

@@ -5,6 +5,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.node.followup.LoggedFollowUps;
 import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
@@ -47,6 +48,7 @@ final class Answers {
      * that outlasts the confirmation knew the whole log.
      */
     void giveIfEpochLasts(List<Round.Decided> decided) {
+        for (Round.Decided one : decided) one.pending().timeAs(Stage.REPLICATE);
         executor.execute(() -> consensus
                 .confirmLeadership()
                 .whenCompleteAsync(
@@ -62,6 +64,7 @@ final class Answers {
     /** For answers that are known to be true. */
     private void give(Round.Decided one) {
         PendingAppend pending = one.pending();
+        pending.timeAs(Stage.ANSWER);
         List<AppendResult> answers = one.verdict().answers();
         int accepted = one.verdict().accepted();
         if (accepted == answers.size() || (answers.size() == 1 && answers.getFirst() instanceof Declined)) {

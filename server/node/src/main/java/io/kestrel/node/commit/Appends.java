@@ -148,6 +148,10 @@ public final class Appends implements AutoCloseable {
         return begin(new PendingAppend(group, caller));
     }
 
+    public void leftGateway(long arrivalNanos) {
+        workers.stages().leftGateway(arrivalNanos);
+    }
+
     /** Gives the position after which the change holds. */
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
         return begin(new PendingAppend(change, caller)).thenApply(answers -> switch (answers.getFirst()) {
@@ -263,6 +267,7 @@ public final class Appends implements AutoCloseable {
     }
 
     private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {
+        pending.timeBy(workers.stages());
         workers.deadlines().watch(pending);
         accept(pending, asFront);
         return pending.answer;

@@ -20,6 +20,7 @@ import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.followup.DeclinedStep;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
@@ -164,6 +165,7 @@ final class CommitLoop implements AutoCloseable {
     }
 
     void offer(PendingAppend resolved) {
+        resolved.timeAs(Stage.QUEUE);
         inbox.offer(resolved);
         loop.signal();
     }
@@ -241,6 +243,7 @@ final class CommitLoop implements AutoCloseable {
             }
             Verdict verdict = judge(epoch, sequencer, pending);
             if (verdict == null) continue;
+            pending.timeAs(Stage.BATCH);
             order.onJudged(pending);
             write(pending, verdict, epoch, sequencer);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)

@@ -1,6 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Unavailable;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -34,6 +35,7 @@ final class InFlight {
 
     /** Returns false if the epoch is over. The round's appends have been answered then, and its batch must be dropped. */
     boolean add(Round round) {
+        for (Round.Decided one : round.decided()) one.pending().timeAs(Stage.REPLICATE);
         synchronized (this) {
             if (!abandoned) {
                 if (round.restsOn().equals(committed)) answers.giveIfEpochLasts(round.decided());

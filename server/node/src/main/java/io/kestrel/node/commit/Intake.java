@@ -85,6 +85,7 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Fro
             return refuse(Unavailable.garbled());
         }
 
+        pending.timeBy(workers.stages());
         callers.watch(pending);
         try {
             next.accept(pending);

@@ -11,6 +11,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.followup.AmountWatches;
+import io.kestrel.node.work.AppendStages;
 import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.FairPool;
@@ -93,6 +94,8 @@ final class PendingAppend implements Deadlines.Watched {
     private @Nullable Findings findings;
     private volatile @Nullable Waitlist waitlist;
     private long reasonBytes;
+    /** Set before any other thread has this append. */
+    private AppendStages.@Nullable Trace trace;
     /** Only the thread that sets it can find itself here, so it need not be volatile. */
     private @Nullable Thread turnThread;
 
@@ -115,6 +118,15 @@ final class PendingAppend implements Deadlines.Watched {
                 + estimateBytes(ruleChange)
                 + caller.writer().length() * group.eventCount();
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
+    }
+
+    void timeBy(AppendStages stages) {
+        trace = stages.follow();
+    }
+
+    /** Only for the figures. Nothing is decided by it. */
+    void timeAs(AppendStages.Stage next) {
+        if (trace != null) trace.enter(next);
     }
 
     Findings findings() {
@@ -217,6 +229,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     void complete(List<AppendResult> answers) {
         leavePipeline();
+        if (trace != null) trace.end();
         answer.complete(answers);
     }
 

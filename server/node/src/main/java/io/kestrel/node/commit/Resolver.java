@@ -18,6 +18,7 @@ import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
@@ -118,6 +119,7 @@ final class Resolver {
     }
 
     private void advanceAgain(PendingAppend pending) {
+        pending.timeAs(Stage.RESOLVE);
         pending.isConfirmed = false;
         pending.hadTurn = true;
         resolveInPool(pending, false);
@@ -166,6 +168,7 @@ final class Resolver {
             offer(pending);
             return;
         }
+        pending.timeAs(Stage.SECOND_INDEX);
         var confirmed = crossCheck.confirm(pending.findings(), epoch.waitlist, checker, pending.dissenter);
         pending.confirmation = confirmed;
         pending.onWaitlist(epoch.waitlist);

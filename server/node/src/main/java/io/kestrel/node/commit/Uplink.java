@@ -9,6 +9,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexedLog;
+import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.Unavailable;
@@ -62,6 +63,7 @@ final class Uplink implements AutoCloseable {
     }
 
     void send(PendingAppend pending) {
+        pending.timeAs(Stage.BUNDLE);
         outbox.add(pending);
         loop.signal();
     }
@@ -84,6 +86,7 @@ final class Uplink implements AutoCloseable {
             if (appends.size() == Bundle.MOST_REQUESTS || (bytes > 0 && next.group.length() > BUNDLE_BYTES)) {
                 bytes = BUNDLE_BYTES;
             } else if (outbox.remove().letGo()) {
+                next.timeAs(Stage.UPSTREAM);
                 appends.add(next);
                 requests.add(toForward(next, beganNanos));
                 bytes += requests.getLast().sizeBytes();

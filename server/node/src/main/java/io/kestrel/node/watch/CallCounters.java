@@ -1,5 +1,6 @@
 package io.kestrel.node.watch;
 
+import io.kestrel.log.io.SampledTimer;
 import io.kestrel.model.AppendResult;
 import java.util.List;
 import java.util.Map;

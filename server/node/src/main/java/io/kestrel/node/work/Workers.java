@@ -21,6 +21,7 @@ public record Workers(
         ExecutorService answers,
         ExecutorService verdicts,
         Deadlines deadlines,
+        AppendStages stages,
         Failures failures,
         Consumer<Throwable> onFatal)
         implements AutoCloseable {
@@ -39,6 +40,7 @@ public record Workers(
                 newExecutor("answers", Math.max(1, threads / 4)),
                 newExecutor("verdicts", 1),
                 deadlines,
+                new AppendStages(System::nanoTime),
                 failures,
                 onFatal);
     }

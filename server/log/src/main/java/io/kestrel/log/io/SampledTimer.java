@@ -1,4 +1,4 @@
-package io.kestrel.node.watch;
+package io.kestrel.log.io;
 
 import java.util.Arrays;
 import java.util.Map;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * A histogram of waits that times about a thousand calls a second, however many there are. It picks one call in {@code
  * stride} at random and counts it {@code stride} times, so a quiet node times every call and a busy one stays unbiased.
  */
-final class SampledTimer {
+public final class SampledTimer {
     /**
      * A percentile can be off by the width of its bucket, so above a millisecond each bound is at most twice the last. Calls
      * that time out end just after the default 5 s, which is why a bound follows that closely.
@@ -36,45 +36,43 @@ final class SampledTimer {
     private long windowStartNanos;
     private long callsInWindow;
 
-    SampledTimer(LongSupplier nanos) {
+    public SampledTimer(LongSupplier nanos) {
         this.nanos = nanos;
         windowStartNanos = nanos.getAsLong();
     }
 
     /** Times {@code call} from now, if it is picked. */
-    void watch(CompletableFuture<?> call) {
-        int weight = pick();
+    public void watch(CompletableFuture<?> call) {
+        int weight = pickOne();
         if (weight == 0) return;
         long startNanos = nanos.getAsLong();
-        adaptStride(startNanos, weight);
         call.whenComplete((_, _) -> record((nanos.getAsLong() - startNanos) / 1000, weight));
     }
 
     /** Times a call that has just ended, if it is picked. */
-    void ended(long startNanos) {
-        int weight = pick();
-        if (weight == 0) return;
-        long nowNanos = nanos.getAsLong();
-        adaptStride(nowNanos, weight);
-        record((nowNanos - startNanos) / 1000, weight);
+    public void ended(long startNanos) {
+        int weight = pickOne();
+        if (weight > 0) record((nanos.getAsLong() - startNanos) / 1000, weight);
     }
 
     /** How many calls this one stands for, or 0. */
-    private int pick() {
+    public int pickOne() {
         int weight = stride;
-        return weight > 1 && ThreadLocalRandom.current().nextInt(weight) != 0 ? 0 : weight;
+        if (weight > 1 && ThreadLocalRandom.current().nextInt(weight) != 0) return 0;
+        adaptStride(nanos.getAsLong(), weight);
+        return weight;
     }
 
-    long count() {
+    public long count() {
         return IntStream.range(0, counts.length()).mapToLong(counts::get).sum();
     }
 
-    long sumMicros() {
+    public long sumMicros() {
         return sumMicros.sum();
     }
 
     /** The last count is of the waits beyond the last bound. */
-    Map<String, Object> details() {
+    public Map<String, Object> details() {
         return Map.of(
                 "boundsMicros", Arrays.stream(BOUNDS_MICROS).boxed().toList(),
                 "counts",
@@ -93,7 +91,8 @@ final class SampledTimer {
         callsInWindow = 0;
     }
 
-    private void record(long micros, int weight) {
+    /** For a call that {@link #pickOne} has picked, here or in another timer. */
+    public void record(long micros, int weight) {
         int found = Arrays.binarySearch(BOUNDS_MICROS, micros);
         counts.addAndGet(found >= 0 ? found : -found - 1, weight);
         sumMicros.add(micros * weight);

@@ -1,4 +1,4 @@
-package io.kestrel.node.watch;
+package io.kestrel.log.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
