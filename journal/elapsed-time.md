@@ -27,7 +27,8 @@ The clock starts at the log's time, so rows of format 5 and of an import keep th
 last of it ended. A row that falls due is put off by the total, but at worst begins again at that end. This is exact for one outage, and never early.
 
 An export has no readings. When events are stamped over a second further ahead of the clock than before, under a pending delay, the leader writes that total in a
-row which an export does carry. The importer copies it like any other, and the first leader heeds it. A consumer's page loses its readings in an export.
+row which an export does carry, in the events' own batch. The importer copies it like any other, and the first leader heeds it, and adds the second
+that may be [untold](check-of-delays.md). A consumer's page loses its readings in an export.
 
 | Other options, by argument | Why not |
 |---|---|

@@ -102,9 +102,7 @@ class MeasuredDelaysTest {
         hold("A1", HOLD);
         if (formatOfBackup == EntryFormat.ELAPSED_TIME) letPassOnTheIdleLog(HOLD.dividedBy(2));
         else moveTheLogsTime(HOLD.dividedBy(2));
-        List<Batch> backup = new ArrayList<>();
-        var batches = new AppliedBatches(nodes.node(nodes.leader()).state().applied(), ChainHead.EMPTY);
-        while (batches.next() instanceof Batch batch) backup.add(batch);
+        List<Batch> backup = batchesOf(nodes.leader());
         WholeNodes.VOTERS.forEach(nodes::stop);
 
         nodes.format = EntryFormat.ELAPSED_TIME;
@@ -180,6 +178,21 @@ class MeasuredDelaysTest {
         }
     }
 
+    /** An export may end with any batch, and its import goes by the timestamps. */
+    @Test
+    void theFirstEventAfterAStepCommitsWithTheTimeThatWasNotMeasured() {
+        nodes.found();
+        hold("A1", HOLD);
+        long halfwayMillis = System.currentTimeMillis() + HOLD.toMillis();
+
+        moveTheLogsTime(HOLD.multipliedBy(2));
+
+        assertThat(batchesOf("n1").stream()
+                        .filter(batch -> batch.eventCount() > 0 && batch.head().timestampMillis() > halfwayMillis)
+                        .findFirst())
+                .hasValueSatisfying(batch -> assertThat(ElapsedTime.in(batch)).isNotNull());
+    }
+
     /** So a program that compares the two timestamps sees no early release because two leaders' clocks differ a little. */
     @Test
     void aReleaseWaitsForTimestampsThatAreSlightlyBehind() {
@@ -209,6 +222,13 @@ class MeasuredDelaysTest {
         long before = loggedMillis(nodes.leader());
         nodes.letPass(time);
         for (String id : WholeNodes.VOTERS) await(() -> loggedMillis(id) >= before + time.toMillis());
+    }
+
+    private List<Batch> batchesOf(String id) {
+        List<Batch> all = new ArrayList<>();
+        var batches = new AppliedBatches(nodes.node(id).state().applied(), ChainHead.EMPTY);
+        while (batches.next() instanceof Batch batch) all.add(batch);
+        return all;
     }
 
     private long loggedMillis(String id) {

@@ -263,10 +263,12 @@ final class CommitLoop implements AutoCloseable {
 
     /** The clock's reading comes last, since both follow-ups and consumers may need it in their batch. */
     private void addDelayedWork(Epoch epoch, Sequencer sequencer) {
-        if (epoch.followUps.isLoaded()) epoch.delays.measureIfPossible(epoch.tip, epoch.followUps.mayHavePending());
+        if (epoch.followUps.isLoaded() || maySchedule(epoch))
+            epoch.delays.measureIfPossible(epoch.tip, epoch.followUps.mayHavePending());
         boolean hasFollowUps = epoch.followUps.takesPartInRound(epoch.tip);
         if (hasFollowUps) epoch.followUps.endRound(epoch.tip, draftMillis(epoch), sequencer, draft);
         if (epoch.dealer() instanceof Dealer dealer) dealer.addChangesTo(draft);
+        if (draft.eventCount() > 0) epoch.delays.logIfStampedAhead(draftMillis(epoch));
         if (hasFollowUps || epoch.delays.wantsToLog())
             epoch.delays.endRound(sequencer.tip(), draftMillis(epoch), epoch.followUps.mayHavePending(), draft::add);
     }

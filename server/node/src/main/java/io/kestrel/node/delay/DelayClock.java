@@ -35,7 +35,7 @@ public final class DelayClock {
     /** A process logs the time sooner at first, so that delays end even if none stays up for long. */
     private static final long LEAST_UNLOGGED_MILLIS = 1000;
 
-    /** The voters' median can move by as much when nothing is wrong. */
+    /** The voters' median can move by as much when nothing is wrong. Exports are not told of it, so {@link #measuredDue} adds it. */
     private static final long TOLERATED_LEAD_MILLIS = 1000;
 
     private static final long NOT_READ = Long.MIN_VALUE;
@@ -109,7 +109,7 @@ public final class DelayClock {
     }
 
     private boolean mayMeasure() {
-        return isLoaded && host.writableFormat().getAsInt() >= EntryFormat.ELAPSED_TIME;
+        return anchor != null || (isLoaded && host.writableFormat().getAsInt() >= EntryFormat.ELAPSED_TIME);
     }
 
     /** For the commit loop, before a round uses this clock. Does nothing unless it is time to stop going by timestamp. */
@@ -127,8 +127,10 @@ public final class DelayClock {
         anchor = host.watch().anchorAt(nowMillis);
         reachedAtTipMillis = tip.timestampMillis();
         unindexed.add(new Reached(tip, reachedAtTipMillis));
-        if (hasFollowUpsPending) untoldMillis = inherited.totalMillis() - forExports.totalMillis();
-        wantsToLog |= hasFollowUpsPending;
+        if (!hasFollowUpsPending) return;
+        inherited = inherited.through(tip.position());
+        untoldMillis = inherited.totalMillis() - forExports.totalMillis() + TOLERATED_LEAD_MILLIS;
+        wantsToLog = true;
     }
 
     /** What is due by this would end if a batch were logged now. A reading is rounded down, so a delay's last millisecond must be over. */
@@ -151,21 +153,23 @@ public final class DelayClock {
     /** The end of a delay of which only timestamps are known. */
     public synchronized long measuredDue(long beganMillis, long dueMillis) {
         long due = inherited.measuredDue(beganMillis, dueMillis);
-        return anchor == null ? host.outages().soFar().measuredDue(beganMillis, due) : due;
+        if (anchor == null) due = host.outages().soFar().measuredDue(beganMillis, due);
+        return mayMeasure() ? due + TOLERATED_LEAD_MILLIS : due;
     }
 
     /** Whether {@link #measuredDue} may postpone the follow-up of this position. */
     public synchronized boolean mayPostpone(long position) {
         return position <= inherited.position()
-                || (anchor == null && !host.outages().soFar().equals(Outages.NONE));
+                || (anchor == null && (mayMeasure() || !host.outages().soFar().equals(Outages.NONE)));
     }
 
     /** For a delay that has this much left. The batch that takes its row, or an earlier one, will have a reading. */
     public synchronized StoredDelay store(long leftMillis) {
-        long dueMillis = anchor == null ? 0 : host.watch().millisAfter(anchor) + leftMillis;
+        long writtenMillis = host.logMillis().getAsLong();
+        long dueMillis = (anchor == null ? writtenMillis : host.watch().millisAfter(anchor)) + leftMillis;
         awaitedMillis = Math.max(awaitedMillis, dueMillis);
-        wantsToLog |= anchor != null;
-        return new StoredDelay(host.logMillis().getAsLong(), leftMillis, dueMillis);
+        wantsToLog |= mayMeasure();
+        return new StoredDelay(writtenMillis, leftMillis, anchor == null ? 0 : dueMillis);
     }
 
     /** Zero or less if it has ended. */
@@ -173,25 +177,30 @@ public final class DelayClock {
         long dueMillis = anchor != null && delay.dueMillis() != 0
                 ? delay.dueMillis()
                 : measuredDue(delay.writtenMillis(), delay.writtenMillis() + delay.leftMillis());
+        if (mayMeasure() && !canJudge()) dueMillis = reachedByNow() + delay.leftMillis();
         long leftMillis = Math.min(delay.leftMillis(), dueMillis - reachedByNow());
         if (leftMillis > 0 && dueMillis > awaitedMillis) {
             awaitedMillis = dueMillis;
-            wantsToLog |= mayMeasure() || anchor != null;
+            wantsToLog |= mayMeasure();
         }
         return leftMillis;
     }
 
     /** Asks for a batch, even of nothing else, if delays are pending and the log's last reading is too old. It is called often. */
-    public synchronized void logIfDue(ChainHead indexed, boolean hasFollowUpsPending) {
+    public synchronized void logIfDue(boolean hasFollowUpsPending) {
         if (anchor == null || logged == null) {
-            wantsToLog |= hasFollowUpsPending && mayMeasure() && canJudge();
+            wantsToLog |= mayMeasure() && canJudge() && (hasFollowUpsPending || awaitedMillis > reachedByNow());
         } else if (logged.hasDelaysPending()) {
-            long nowMillis = host.watch().millisAfter(anchor);
             long mostMillis = Math.clamp(host.watch().uptimeMillis() / 2, LEAST_UNLOGGED_MILLIS, MOST_UNLOGGED_MILLIS);
-            boolean hasEventsAhead = indexed.position() > readThrough
-                    && indexed.timestampMillis() - nowMillis - logged.leastLeadMillis() > TOLERATED_LEAD_MILLIS;
-            wantsToLog |= nowMillis - logged.millis() >= mostMillis || hasEventsAhead;
+            wantsToLog |= host.watch().millisAfter(anchor) - logged.millis() >= mostMillis;
         }
+    }
+
+    /** For the commit loop, if the round has events. An export may end with them, so their own batch must tell it of a step. */
+    public synchronized void logIfStampedAhead(long timestampMillis) {
+        if (anchor == null || logged == null || !logged.hasDelaysPending()) return;
+        long leadMillis = timestampMillis - host.watch().millisAfter(anchor);
+        wantsToLog |= leadMillis - logged.leastLeadMillis() > TOLERATED_LEAD_MILLIS;
     }
 
     /** Whether {@link #endRound} has anything to do, although the round may not have read this clock. */

@@ -13,10 +13,11 @@ public final class ElapsedWatch {
     /** A clock that showed {@code millis} when the monotonic one showed {@code nanos}. */
     record Anchor(long millis, long nanos) {}
 
+    private record Sighting(ElapsedTime reading, Anchor anchor) {}
+
     private final LongSupplier nanos;
     private final long startedNanos;
-    private long serial;
-    private @Nullable Anchor newest;
+    private @Nullable Sighting newest;
 
     public ElapsedWatch(LongSupplier monotonicNanos) {
         nanos = monotonicNanos;
@@ -34,12 +35,9 @@ public final class ElapsedWatch {
     }
 
     synchronized Anchor anchorOf(ElapsedTime committed) {
-        if (newest != null && committed.serial() == serial) return newest;
+        if (newest != null && committed.equals(newest.reading)) return newest.anchor;
         Anchor seen = anchorAt(committed.millis());
-        if (committed.serial() > serial) {
-            serial = committed.serial();
-            newest = seen;
-        }
+        if (newest == null || committed.serial() >= newest.reading.serial()) newest = new Sighting(committed, seen);
         return seen;
     }
 

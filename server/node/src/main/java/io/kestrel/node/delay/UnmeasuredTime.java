@@ -36,6 +36,10 @@ record UnmeasuredTime(long totalMillis, long untilMillis, long position) {
         return new UnmeasuredTime(totalMillis + millis, Math.max(untilMillis, endedMillis), lastPosition);
     }
 
+    UnmeasuredTime through(long lastPosition) {
+        return new UnmeasuredTime(totalMillis, untilMillis, lastPosition);
+    }
+
     /** Never too early. Some of the total may be older than the delay, which then at worst begins again where that ended. */
     long measuredDue(long beganMillis, long dueMillis) {
         return dueMillis + Math.clamp(untilMillis - beganMillis, 0, totalMillis);

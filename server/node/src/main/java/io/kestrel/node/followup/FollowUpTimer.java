@@ -109,7 +109,7 @@ public final class FollowUpTimer implements AutoCloseable {
                 || !state.readiness().isReady()
                 || !state.log().hasRoom()) return LONGEST_REST_MILLIS;
 
-        step.clock.logIfDue(view.end().chain(), step.mayHavePending());
+        step.clock.logIfDue(step.mayHavePending());
         if (step.clock.wantsToLog()) wakeCommitLoop.run();
 
         if (step.totals().scheduled() == 0) return LONGEST_REST_MILLIS;

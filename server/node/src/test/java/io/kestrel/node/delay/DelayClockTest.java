@@ -2,12 +2,22 @@ package io.kestrel.node.delay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.batch.ChainHash;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.node.delay.previous.OutageWatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DelayClockTest {
+    private static final ChainHead END = new ChainHead(1, ChainHash.ZERO, 1_000_000);
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, 40);
     }
@@ -33,6 +43,49 @@ class DelayClockTest {
         }
 
         assertThat(world.endedDelays).isGreaterThan(20);
+    }
+
+    /** Or a later leader would begin the clock, and count any step that had come meanwhile. */
+    @Test
+    void aNackOfFormat5HasTheClockBegunWhenTheFormatMoves() {
+        var format = new AtomicInteger(EntryFormat.EXTENDED_RECORDS);
+        DelayClock clock = loadedClock(format::get, true);
+        clock.store(60_000);
+        clock.logIfDue(false);
+        assertThat(clock.wantsToLog()).isFalse();
+
+        format.set(EntryFormat.ELAPSED_TIME);
+        clock.logIfDue(false);
+
+        assertThat(clock.wantsToLog()).isTrue();
+    }
+
+    @Test
+    void anImportedNackCountsNothingWhileTheGapSinceItsExportIsUnknown() {
+        DelayClock clock = loadedClock(() -> EntryFormat.ELAPSED_TIME, false);
+
+        assertThat(clock.leftOf(new StoredDelay(END.timestampMillis(), 60_000, 0)))
+                .isEqualTo(60_000);
+    }
+
+    @Test
+    void aReadingOfAnotherHistoryIsNotTakenForOneThatWasSeen() {
+        var nanos = new AtomicLong();
+        var watch = new ElapsedWatch(nanos::get);
+        watch.see(new ElapsedTime(7, 5000, 0, 5000, 0));
+        nanos.set(TimeUnit.HOURS.toNanos(1));
+
+        assertThat(watch.millisAfter(new ElapsedTime(7, 4000, 0, 9000, 0))).isEqualTo(4000);
+    }
+
+    /** On a log with no reading, which ended an hour ago. */
+    private static DelayClock loadedClock(IntSupplier format, boolean knowsTheOutages) {
+        long nowMillis = END.timestampMillis() + TimeUnit.HOURS.toMillis(1);
+        var outages = new OutageWatch(END::timestampMillis, () -> nowMillis);
+        if (knowsTheOutages) outages.onMajorityHeard(nowMillis);
+        var clock = new DelayClock(new DelayHost(new ElapsedWatch(() -> 0), () -> nowMillis, format, outages), END);
+        clock.load(null, UnmeasuredTime.NONE, UnmeasuredTime.NONE);
+        return clock;
     }
 
     @Test

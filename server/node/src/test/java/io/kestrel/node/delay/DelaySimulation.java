@@ -53,15 +53,13 @@ final class DelaySimulation {
 
         Leader(Voter voter) {
             this.voter = voter;
-            var outages = new OutageWatch(() -> 0, () -> 0);
-            clock = new DelayClock(
-                    new DelayHost(voter.watch, voter::logMillis, () -> EntryFormat.ELAPSED_TIME, outages), tip);
+            clock = clockOf(voter, tip);
             clock.load(last == null ? null : last.reading, UnmeasuredTime.NONE, forExports);
             clock.measureIfPossible(tip, false);
         }
 
         void round(long newDelayMillis) {
-            clock.logIfDue(head(), !pending.isEmpty());
+            clock.logIfDue(!pending.isEmpty());
             boolean isAnyDue = pending.stream().anyMatch(delay -> delay.stored.dueMillis() <= clock.reachedByNow());
             if (newDelayMillis == 0 && !isAnyDue && !clock.wantsToLog()) return;
 
@@ -177,17 +175,25 @@ final class DelaySimulation {
                 .isBetween(delay.sentMillis + delay.millis, latestEndOf(delay));
     }
 
-    /** An import has only its events' timestamps, and one row. It may be a second short. */
+    /** An import has only its events' timestamps, and one row. */
     private void judgeAsImported(Delay delay, Entry end) {
-        long dueMillis = end.forExports.measuredDue(delay.timestampMillis, delay.timestampMillis + delay.millis);
+        DelayClock imported = clockOf(voters.getFirst(), end.head);
+        imported.load(null, UnmeasuredTime.NONE, end.forExports);
+        long dueMillis = imported.measuredDue(delay.timestampMillis, delay.timestampMillis + delay.millis);
         assertThat(dueMillis - end.head.timestampMillis())
                 .as("what an import leaves of %s", delay)
-                .isGreaterThanOrEqualTo(delay.stored.dueMillis() - end.reading.millis() - 1000);
+                .isGreaterThanOrEqualTo(delay.stored.dueMillis() - end.reading.millis());
     }
 
     /** One batch logs the time and the next ends the delay. */
     private long latestEndOf(Delay delay) {
         return delay.sentMillis + delay.millis + excusedMillis - delay.excusedBefore + 4 * TICK_MILLIS;
+    }
+
+    private static DelayClock clockOf(Voter voter, ChainHead start) {
+        var outages = new OutageWatch(() -> 0, () -> 0);
+        return new DelayClock(
+                new DelayHost(voter.watch, voter::logMillis, () -> EntryFormat.ELAPSED_TIME, outages), start);
     }
 
     private ChainHead head() {
