@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import javax.sql.DataSource;
@@ -40,8 +41,9 @@ record ViewDatabase(DataSource pool, Set<DataSource> names, List<PlatformTransac
         List<PlatformTransactionManager> joining = new ArrayList<>();
         for (PlatformTransactionManager manager : beans.getBeanProvider(PlatformTransactionManager.class)) {
             DataSource its = dataSourceOf(manager);
-            if (its == null || !overlap(its, pool)) continue;
-            if (!poolOf(its).equals(pool)) {
+            if (its == null) continue;
+            if (!leadsTo(its, pool)) {
+                if (!overlap(its, pool)) continue;
                 throw cannotJoin(
                         manager,
                         "it reaches their database through a " + its.getClass().getName() + ", and they through a "
@@ -59,7 +61,7 @@ record ViewDatabase(DataSource pool, Set<DataSource> names, List<PlatformTransac
     private static Set<DataSource> namesOf(DataSource pool, List<DataSource> known) {
         Set<DataSource> names = new HashSet<>();
         for (DataSource outermost : known) {
-            if (!poolOf(outermost).equals(pool)) continue;
+            if (!leadsTo(outermost, pool)) continue;
             for (DataSource name = plain(outermost); name != null; name = behindProxy(name)) {
                 // That proxy asks for its target's connection, and must get another while a manager has suspended the
                 // view's.
@@ -82,6 +84,11 @@ record ViewDatabase(DataSource pool, Set<DataSource> names, List<PlatformTransac
         if (getter == null) return null;
         ReflectionUtils.makeAccessible(getter);
         return ReflectionUtils.invokeMethod(getter, manager) instanceof DataSource source ? source : null;
+    }
+
+    /** A proxy that forwards {@code equals} to its target does not equal itself. */
+    private static boolean leadsTo(DataSource source, DataSource pool) {
+        return Objects.equals(poolOf(source), pool);
     }
 
     private static DataSource poolOf(DataSource source) {
@@ -107,7 +114,7 @@ record ViewDatabase(DataSource pool, Set<DataSource> names, List<PlatformTransac
     private static boolean overlap(DataSource one, DataSource other) {
         List<DataSource> others = innermost(other);
         return innermost(one).stream()
-                .anyMatch(a -> others.stream().anyMatch(b -> a.equals(b) || wraps(a, b) || wraps(b, a)));
+                .anyMatch(a -> others.stream().anyMatch(b -> Objects.equals(a, b) || wraps(a, b) || wraps(b, a)));
     }
 
     private static List<DataSource> innermost(DataSource wrapped) {
@@ -115,18 +122,26 @@ record ViewDatabase(DataSource pool, Set<DataSource> names, List<PlatformTransac
         if (source instanceof DelegatingDataSource wrapper && wrapper.getTargetDataSource() != null)
             return innermost(wrapper.getTargetDataSource());
         if (!(source instanceof AbstractRoutingDataSource router)) return List.of(source);
-        List<DataSource> targets =
-                new ArrayList<>(router.getResolvedDataSources().values());
-        if (router.getResolvedDefaultDataSource() != null) targets.add(router.getResolvedDefaultDataSource());
         List<DataSource> all = new ArrayList<>();
-        for (DataSource target : targets) all.addAll(innermost(target));
+        for (DataSource target : targetsOf(router)) all.addAll(innermost(target));
         return all.isEmpty() ? List.of(source) : all;
+    }
+
+    private static List<DataSource> targetsOf(AbstractRoutingDataSource router) {
+        try {
+            List<DataSource> targets =
+                    new ArrayList<>(router.getResolvedDataSources().values());
+            if (router.getResolvedDefaultDataSource() != null) targets.add(router.getResolvedDefaultDataSource());
+            return targets;
+        } catch (IllegalStateException findsThemAsItGoes) {
+            return List.of();
+        }
     }
 
     /** The wrappers of other libraries tell only through JDBC. */
     private static boolean wraps(DataSource outer, DataSource inner) {
         try {
-            return outer.isWrapperFor(inner.getClass()) && inner.equals(outer.unwrap(inner.getClass()));
+            return outer.isWrapperFor(inner.getClass()) && Objects.equals(inner, outer.unwrap(inner.getClass()));
         } catch (SQLException | RuntimeException willNotSay) {
             return false;
         }

@@ -133,7 +133,11 @@ class SpringHandlersTest {
     void startHibernate() {
         database.setUrl(postgres.newDatabase());
         jdbc.execute("CREATE TABLE fans (name VARCHAR PRIMARY KEY)");
-        unit.setDataSource(database);
+        startHibernateOn(database);
+    }
+
+    private void startHibernateOn(DataSource source) {
+        unit.setDataSource(source);
         unit.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
         unit.setManagedTypes(PersistenceManagedTypes.of(Fan.class.getName()));
         unit.afterPropertiesSet();
@@ -454,8 +458,53 @@ class SpringHandlersTest {
         assertThat(view.parked()).hasSize(1);
     }
 
+    /** Spring Boot gives the primary DataSource to the views, JPA and the template alike. */
+    @ParameterizedTest
+    @ValueSource(strings = {"aware", "lazy", "lazy aware", "forwarding", "dynamic router"})
+    void jpaAndJdbcBothWriteThroughAWrappedPrimaryDataSource(String wrapper) throws Exception {
+        viewsSource = switch (wrapper) {
+            case "aware" -> new TransactionAwareDataSourceProxy(database);
+            case "lazy" -> new LazyConnectionDataSourceProxy(database);
+            case "lazy aware" -> new LazyConnectionDataSourceProxy(new TransactionAwareDataSourceProxy(database));
+            case "forwarding" -> proxyThatForwardsEvenEquals();
+            default -> routerWithNoFixedTargets();
+        };
+        unit.destroy();
+        startHibernateOn(viewsSource);
+        JdbcTemplate template = new JdbcTemplate(viewsSource);
+
+        RunningView view = run((fan, sql) -> transactional(() -> {
+            entities.persist(new Fan(fan));
+            entities.flush();
+            template.update("INSERT INTO " + sql.table("seats") + " VALUES (?)", fan);
+            if (fan.equals("bo")) throw new IllegalStateException("after all of its work");
+        }));
+
+        assertThat(view.parked())
+                .singleElement()
+                .satisfies(parked -> assertThat(parked.failure()).contains("after all of its work"));
+        assertThat(fans()).containsExactly("ada", "cy");
+        assertThat(jdbc.queryForList("SELECT fan FROM seats", String.class)).containsExactlyInAnyOrder("ada", "cy");
+    }
+
+    private DataSource proxyThatForwardsEvenEquals() {
+        return (DataSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DataSource.class},
+                (_, method, arguments) -> method.invoke(database, arguments));
+    }
+
+    private DataSource routerWithNoFixedTargets() {
+        return new IsolationLevelDataSourceRouter() {
+            @Override
+            protected DataSource determineTargetDataSource() {
+                return database;
+            }
+        };
+    }
+
     @Test
-    void norDoesOneOfAManagerThatTheViewDoesNotKnow() throws Exception {
+    void aFailedMethodOfAManagerThatTheViewDoesNotKnowLeavesNothing() throws Exception {
         var stranger =
                 new TransactionTemplate(new JdbcTransactionManager(new DriverManagerDataSource(database.getUrl())));
 

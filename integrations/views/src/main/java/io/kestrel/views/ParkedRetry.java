@@ -6,8 +6,8 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,7 +78,7 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
         for (ParkedEvent parked : events) {
             if (stillHeldUp.contains(parked.tag())) continue;
             try {
-                applied += apply(parked.partition(), sql -> List.of(parked));
+                applied += apply(parked.partition(), sql -> List.of(parked)).events();
             } catch (Exception failure) {
                 if (Failures.blame(failure) != Failures.Blame.EVENT) throw failure;
                 if (parked.tag() != null) stillHeldUp.add(parked.tag());
@@ -91,39 +91,40 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
         return applied;
     }
 
-    /** Lists and applies them under one lock, so that the owner cannot add to them meanwhile. */
+    /** Lists and applies them under one lock, so that the owner cannot add to them meanwhile. A batch that ends early is followed by another. */
     private int retryRestOfTag(ParkedEvent first) throws Exception {
         Database.Work<List<ParkedEvent>> rest = sql -> new Parking(view)
                 .all(sql).stream()
                         .filter(parked -> Objects.equals(parked.tag(), first.tag()))
                         .toList();
+        int applied = 0;
         try {
-            return apply(first.partition(), rest);
+            for (boolean hasMore = true; hasMore; ) {
+                Applied batch = apply(first.partition(), rest);
+                applied += batch.events();
+                hasMore = batch.leftSome();
+            }
+            return applied;
         } catch (Exception failure) {
             if (Failures.blame(failure) != Failures.Blame.EVENT) throw failure;
-            return retryEach(database.reading(rest), new HashSet<>());
+            return applied + retryEach(database.reading(rest), new HashSet<>());
         }
     }
 
-    /** Removing a row in the handler's transaction is what makes its event apply once. Returns how many it applied. */
-    private int apply(int partition, Database.Work<List<ParkedEvent>> which) throws Exception {
+    private record Applied(int events, boolean leftSome) {}
+
+    /** Removing a row in the handler's transaction is what makes its event apply once. */
+    private Applied apply(int partition, Database.Work<List<ParkedEvent>> which) throws Exception {
         UUID history = history();
-        Database.Work<Integer> work = sql -> {
+        Database.Work<Applied> work = sql -> {
             Checkpoints.Row checkpoint = Checkpoints.of(view)
                     .lock(sql, database.dialect(), partition)
                     .filter(row -> history.equals(row.history()))
                     .orElseThrow(() -> new BlockedException(view + " is retired, or belongs to another history"));
             Checkpoints.of(view).mark(sql, database.dialect(), partition);
-            List<ParkedEvent> due = new ArrayList<>();
-            // All before the first handler, under which the transaction could end.
-            for (ParkedEvent parked : which.run(sql)) {
-                if (new Parking(view).remove(sql, parked.position())) due.add(parked);
-            }
-            for (ParkedEvent parked : due)
-                PartitionWriter.handle(
-                        view, sql, database.dialect(), partition, List.of(read(history, parked.position())));
+            Applied applied = handle(sql, partition, history, which.run(sql));
             Checkpoints.of(view).advance(sql, database.dialect(), partition, checkpoint.position(), checkpoint.term());
-            return due.size();
+            return applied;
         };
         return database.transaction(sql -> {
             Attempt attempt = new Attempt(database.dialect());
@@ -134,6 +135,21 @@ record ParkedRetry(View view, KestrelClient client, Database database, Set<Attem
                 underWay.remove(attempt);
             }
         });
+    }
+
+    private Applied handle(Sql sql, int partition, UUID history, List<ParkedEvent> events) throws Exception {
+        Iterator<ParkedEvent> left = events.iterator();
+        int applied = 0;
+        while (left.hasNext()) {
+            Position position = left.next().position();
+            // The transaction could have ended under the last handler, and the removal would then commit by itself.
+            if (applied > 0) Checkpoints.of(view).requireMark(sql, database.dialect(), partition);
+            if (!new Parking(view).remove(sql, position)) continue;
+            applied++;
+            if (PartitionWriter.handle(view, sql, database.dialect(), partition, List.of(read(history, position)))
+                    .isPresent()) break;
+        }
+        return new Applied(applied, left.hasNext());
     }
 
     /** A client that no node has answered yet would take any history, so one must answer first. */

@@ -65,6 +65,8 @@ final class PartitionWriter {
             checkpoints.mark(sql, database.dialect(), partition);
             List<StoredEvent> due = mayHaveParked && !events.isEmpty() ? parkThoseHeldUp(sql, events) : events;
             Position reached = handle(view, sql, database.dialect(), partition, due)
+                    .or(() -> due.isEmpty() ? Optional.empty() : Optional.of(due.get(due.size() - 1)))
+                    .map(StoredEvent::position)
                     .filter(last -> events.get(events.size() - 1).position().isAfter(last))
                     .orElse(to);
             checkpoints.advance(sql, database.dialect(), partition, reached, term);
@@ -94,8 +96,8 @@ final class PartitionWriter {
         });
     }
 
-    /** Returns the position of the last event that the handler applied, unless it was given none. */
-    static Optional<Position> handle(View view, Sql sql, Dialect dialect, int partition, List<StoredEvent> events)
+    /** Returns the event with which the handler {@linkplain ViewTransaction#endBatchWith ended its batch}, if it did. */
+    static Optional<StoredEvent> handle(View view, Sql sql, Dialect dialect, int partition, List<StoredEvent> events)
             throws Exception {
         if (events.isEmpty()) return Optional.empty();
         for (StoredEvent event : events) view.partitioning().requireOneTagAtMost(event.event());
@@ -104,7 +106,7 @@ final class PartitionWriter {
                 view, sql, dialect, stillOpen, transaction -> view.handler().handle(events, transaction));
         if (last.isPresent() && !events.contains(last.get()))
             throw new IllegalArgumentException("a batch of " + view + " was ended with an event that it does not have");
-        return Optional.of(last.orElse(events.get(events.size() - 1)).position());
+        return last;
     }
 
     private boolean holdsCheckpointAt(Sql sql, Position position) throws SQLException {

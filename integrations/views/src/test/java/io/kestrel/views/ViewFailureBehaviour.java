@@ -9,6 +9,7 @@ import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
+import io.kestrel.model.StoredEvent;
 import io.kestrel.views.ViewStatus.State;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
@@ -104,13 +106,56 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         awaitRows(view, append("A:1", "A:2"));
         poison.clear();
 
-        // Between the retry's listing of the parked events and its first transaction, the owner parks one more.
+        assertThat(retryThatMisses(view, "A:3").retryAll()).isEqualTo(3);
+        assertThat(view.parked()).isEmpty();
+        awaitRows(view, append("A:4"), "A:1234");
+    }
+
+    @Test
+    void aRetryRepeatsNoEventThatEndedItsBatchWhenALaterOneFails() throws Exception {
+        poison.addAll(List.of("1", "4"));
+        List<Position> applied = new CopyOnWriteArrayList<>();
+        RunningView view =
+                start(seats().partitionedBy("seat:", 1).onFailure(QUICK_PARK).onEvent((event, sql) -> {
+                    apply(event, sql);
+                    applied.add(event.position());
+                    sql.endBatchWith(event);
+                }));
+        awaitRows(view, append("A:1"));
+        poison.remove("1");
+
+        assertThat(retryThatMisses(view, "A:2", "A:3", "A:4", "A:5").retryAll()).isEqualTo(3);
+
+        assertThat(applied).hasSize(3).doesNotHaveDuplicates();
+        assertThat(rows()).containsExactly("A:123");
+        assertThat(view.parked()).hasSize(2);
+    }
+
+    @Test
+    void batchesThatEndEarlySkipAndRepeatNothingBesideAParkedTag() throws Exception {
+        poison.add("0");
+        RunningView view =
+                start(seats().partitionedBy("seat:", 1).onFailure(QUICK_PARK).onBatch((events, sql) -> {
+                    List<StoredEvent> first = events.subList(0, Math.min(2, events.size()));
+                    for (StoredEvent event : first) apply(event, sql);
+                    sql.endBatchWith(first.getLast());
+                }));
+        awaitRows(view, append("A:0", "B:1", "A:1", "A:2", "B:2", "B:3", "B:4", "A:3", "B:5"), "B:12345");
+        awaitRows(view, append("A:4", "B:6", "B:7", "B:8", "A:5"), "B:12345678");
+
+        poison.clear();
+        assertThat(view.retryParked()).isEqualTo(6);
+        assertThat(rows()).containsExactly("A:012345", "B:12345678");
+    }
+
+    /** Between its listing of the parked events and its first transaction, the owner parks these too. */
+    private ParkedRetry retryThatMisses(RunningView view, String... late) throws Exception {
         AtomicInteger borrowed = new AtomicInteger();
         Thread retrying = Thread.currentThread();
         DataSource busy = (DataSource) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, arguments) -> {
                     if (Thread.currentThread().equals(retrying) && borrowed.decrementAndGet() == 0)
-                        awaitRows(view, append("A:3"));
+                        awaitRows(view, append(late));
                     return method.invoke(database.pool(), arguments);
                 });
         // With no lease of its own, its transactions could be ended as those of a dead instance.
@@ -121,10 +166,7 @@ abstract class ViewFailureBehaviour extends ViewFixture {
         var retry = new ParkedRetry(
                 view.view(), cluster.client(), new Database(busy, "seats", lease.instance()), new HashSet<>());
         borrowed.set(2);
-
-        assertThat(retry.retryAll()).isEqualTo(3);
-        assertThat(view.parked()).isEmpty();
-        awaitRows(view, append("A:4"), "A:1234");
+        return retry;
     }
 
     @Test

@@ -60,19 +60,22 @@ final class OpenedOnUse extends EntityManagerHolder implements SeparateTransacti
     @Override
     public EntityManager getEntityManager() {
         try {
-            if (opened == null)
-                opened = (EntityManager) Objects.requireNonNull(ReflectionUtils.invokeMethod(CREATE, manager));
-            EntityManager entities = opened;
-            if (begun) return entities;
-            entities.getTransaction().begin();
-            begun = true;
-            onConnectionOf(entities, sql::runsBeside);
-            return entities;
+            return begun && opened != null ? opened : SpringTransactions.apartFromTheView(this::begin);
         } catch (RuntimeException | SQLException e) {
             // Spring may have asked in order to mark a failure, and the handler may catch this.
             setRollbackOnly();
             throw new CannotCreateTransactionException("could not begin JPA's transaction for a view's handler", e);
         }
+    }
+
+    private EntityManager begin() throws SQLException {
+        if (opened == null)
+            opened = (EntityManager) Objects.requireNonNull(ReflectionUtils.invokeMethod(CREATE, manager));
+        EntityManager entities = opened;
+        entities.getTransaction().begin();
+        begun = true;
+        onConnectionOf(entities, sql::runsBeside);
+        return entities;
     }
 
     @Override
