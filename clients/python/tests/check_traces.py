@@ -44,6 +44,8 @@ with Client(address, timeout=120) as kestrel:
         kestrel.append(Event("Full", metadata={"mm": "é" * (2**15 - 1)}))
         large = [Event("Full", "t", b"x" * (2**20 - 14), amounts={"t": 1})] * 4
         kestrel.append(large, follow_up=FollowUp(large, after=timedelta(days=1)))
+        less = [*large[1:], Event("Full", "t", b"x" * (2**20 - 1038), amounts={"t": 1})]
+        kestrel.append(less, follow_up=FollowUp(large, after=timedelta(days=1), unless=Query.of("U" * 1024)))
 
     stop = threading.Event()
 

@@ -20,7 +20,7 @@ function load(): typeof OpenTelemetry | undefined {
 }
 
 /** Adds the active span to an append's events, unless that would make it too large for the store. */
-export function addTrace(events: wire.Event[], mostBytes: number): void {
+export function addTrace(events: wire.Event[], unless: wire.Query | undefined, mostBytes: number): void {
   if (api === undefined) return;
   const trace: Record<string, string> = {};
   api.propagation.inject(api.context.active(), trace, {
@@ -32,7 +32,7 @@ export function addTrace(events: wire.Event[], mostBytes: number): void {
   if (trace.traceparent === undefined) return;
   const traced = ({ metadata }: wire.Event) => ("traceparent" in metadata ? metadata : { ...metadata, ...trace });
 
-  let bytes = 0;
+  let bytes = utf8Bytes(unless?.items.flatMap((item) => [...item.types, ...item.tags]) ?? []);
   for (const event of events) {
     const entries = Object.entries(traced(event));
     const metadataBytes = utf8Bytes(entries.flat());

@@ -26,7 +26,7 @@ export async function append(
   if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
   }
-  addTrace(events, MOST_DATA_BYTES);
+  addTrace(events, request.followUp?.unless, MOST_DATA_BYTES);
   let isLost = false;
   const noting: Convert<Append> = (lineage) => {
     try {

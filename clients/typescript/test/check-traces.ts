@@ -27,6 +27,9 @@ await tracer.startActiveSpan("no room for the context", async () => {
   const large = { type: "Full", tags: ["t"], data: new Uint8Array(2 ** 20 - 14), amounts: { t: 1 } };
   const events = [large, large, large, large];
   assert.equal((await kestrel.append(events, { followUp: { afterMillis: 86_400_000, events } })).kind, "committed");
+  const less = [large, large, large, { ...large, data: new Uint8Array(2 ** 20 - 1038) }];
+  const followUp = { afterMillis: 86_400_000, events, unless: { types: ["U".repeat(1024)] } };
+  assert.equal((await kestrel.append(less, { followUp })).kind, "committed");
 });
 
 const stop = new AbortController();

@@ -30,14 +30,15 @@ def add_to(request: pb.Append) -> None:
     if not trace:
         return
     events = [*request.events, *request.follow_up.events]
-    if _has_room(events, trace):
+    unless = [name for item in request.follow_up.unless.items for name in (*item.types, *item.tags)]
+    if _has_room(events, unless, trace):
         for event in events:
             if PARENT not in event.metadata:
                 event.metadata.update(trace)
 
 
-def _has_room(events: list[pb.Event], trace: dict[str, str]) -> bool:
-    size = 0
+def _has_room(events: list[pb.Event], unless: list[str], trace: dict[str, str]) -> bool:
+    size = _utf8_size(*unless)
     for event in events:
         metadata = event.metadata if PARENT in event.metadata else {**event.metadata, **trace}
         metadata_size = _utf8_size(*metadata, *metadata.values())
