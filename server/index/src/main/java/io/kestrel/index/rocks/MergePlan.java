@@ -79,8 +79,8 @@ record MergePlan(List<List<LiveFileMetaData>> runs, int outputLevel, List<LiveFi
             int end = to;
             while (levelAbove(end) == 0 && isFree(end)) end++;
             if (levelAbove(end) > 0) return end;
-            end = to;
-            while (bytes(from, end) > fileBytes) end--;
+            end = from;
+            while (bytes(from, end + 1) <= fileBytes) end++;
             return end;
         }
 
