@@ -118,6 +118,23 @@ class DeclinedFollowUpsTest {
     }
 
     @Test
+    void oneThatFiresDuringACheckCountsAgainstTheRest() {
+        // They fill the first page, which so ends before any balance is judged.
+        append(IntStream.range(0, 200).mapToObj(seat -> hold("S" + seat, A_DAY)).toArray(Append[]::new));
+        Event spent = Event.of("Released", "fan:Ada").withAmount("fan:Ada", 5);
+        Position late = append(Append.of(Event.of("Charged", "fan:Ada").withAmount("fan:Ada", 5))
+                .followedBy(FollowUp.after(A_DAY.plusHours(1), spent)));
+        append(Append.of(Event.of("Other")).followedBy(FollowUp.after(Duration.ofMillis(500), spent)));
+
+        List<Long> named = pages((number, after) -> {
+            if (number > 0) await(() -> releases() == 1);
+            return followUps("n1").check(SPENDING, after, caller());
+        });
+
+        assertThat(named).hasSize(201).contains(late.value());
+    }
+
+    @Test
     void tagsThatDoNotFitInMemoryAreFollowedInSeveralPasses() {
         // Each seat has two releases that fall due far apart, and every tenth has only one hold.
         for (int round = 0; round < 2; round++) {

@@ -12,26 +12,29 @@ import io.kestrel.node.followup.RuledChanges;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.sequencer.Findings;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Works out which pending follow-ups a rule would decline, if they fell due in their order and nothing else were appended.
  *
  * <p>Each changes the balances that the next one meets, and they may have more tags than memory holds. So a first pass counts the
- * changes, and each further pass follows as many tags as fit. The balances are those of one view, which the follow-ups that fire
- * meanwhile do not change. For one thread.
+ * changes, and each further pass follows as many tags as fit. Each pass takes a new view, since one that has fired before it has no
+ * row, and counts only in the balances. For one thread.
  */
 final class PendingScan {
     private static final int RANGES_AT_ONCE = 256;
     private static final String TOO_LARGE = "it is too large for this node to check";
 
     private final Rule rule;
-    private final IndexView view;
+    private final Supplier<IndexView> views;
     private final long tableBytes;
     private final List<AtRisk> found = new ArrayList<>();
+    private IndexView view;
     private TagTotals earlier;
     private long pass;
     private long count;
@@ -42,9 +45,10 @@ final class PendingScan {
 
     private boolean isDone;
 
-    PendingScan(Rule rule, IndexView view, ScanPlace from, long tableBytes) {
+    PendingScan(Rule rule, Supplier<IndexView> views, ScanPlace from, long tableBytes) {
         this.rule = rule;
-        this.view = view;
+        this.views = views;
+        view = views.get();
         this.tableBytes = tableBytes;
         earlier = new TagTotals(tableBytes);
         pass = from.pass();
@@ -74,6 +78,7 @@ final class PendingScan {
     List<AtRisk> advance(StoredFollowUps log, int enough, BooleanSupplier hasTime) {
         found.clear();
         while (!isDone) {
+            if (passed.equals(FollowUpTurn.BEFORE_ALL)) view = views.get();
             List<DueRange> ranges = DueRange.between(passed, Long.MAX_VALUE, view, RANGES_AT_ONCE);
             if (ranges.isEmpty()) endPass();
             for (DueRange range : ranges) {
@@ -112,7 +117,7 @@ final class PendingScan {
      * Once it is done: judges the follow-ups of the next batch after a position, each by itself, as of a newer view. Returns the
      * position that it has reached.
      */
-    long judgeNewer(long after, IndexView newer, StoredFollowUps log, List<AtRisk> into) {
+    long judgeNewer(long after, IndexView newer, StoredFollowUps log, Collection<AtRisk> into) {
         found.clear();
         long reached = log.visitRestOfBatch(after + 1, stored -> {
             if (stored.position > newer.head()) return;

@@ -17,8 +17,12 @@ import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +58,8 @@ public final class RuleForecasts implements AutoCloseable {
         final Purpose purpose;
         final PendingScan scan;
         final int generation;
-        final List<AtRisk> found = new ArrayList<>();
+        final Set<AtRisk> found =
+                new TreeSet<>(Comparator.comparingLong(one -> one.position().value()));
         long judgedThrough;
         long usedNanos;
 
@@ -147,7 +152,7 @@ public final class RuleForecasts implements AutoCloseable {
         return isDone;
     }
 
-    public static InvalidRequestException refusal(Rule rule, List<AtRisk> found) {
+    public static InvalidRequestException refusal(Rule rule, Collection<AtRisk> found) {
         String named = found.stream()
                 .limit(NAMED_BY_GUARD)
                 .map(one -> "position " + one.position() + " (" + shortened(one.reason()) + ")")
@@ -171,7 +176,7 @@ public final class RuleForecasts implements AutoCloseable {
 
     private Kept begin(Purpose purpose, ScanPlace from) {
         int generation = state.indexed().generation();
-        return new Kept(purpose, new PendingScan(purpose.rule, state.indexed().view(), from, tableBytes), generation);
+        return new Kept(purpose, new PendingScan(purpose.rule, state.indexed()::view, from, tableBytes), generation);
     }
 
     /** It is out of the list while it works, so one that throws is lost. */
