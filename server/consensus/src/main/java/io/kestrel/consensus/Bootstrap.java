@@ -617,7 +617,7 @@ final class Bootstrap {
         return restoreMark
                 .lineageOf(proposal)
                 .filter(_ -> restored)
-                .map(source -> source.fork().sharedThrough())
+                .map(source -> source.ancestors().getFirst().sharedThrough().value())
                 .orElse(NO_PARENT);
     }
 

@@ -20,7 +20,7 @@ enum FileKind {
     FORMAT(Worth.OPTIONAL, "format(-copy)?"),
     REPLICA(Worth.OPTIONAL, "replica"),
     LINEAGE(Worth.OPTIONAL, "lineage"),
-    /** Only what a crash has left. */
+    /** A copy, which each start writes again if it differs. */
     LINEAGE_LEFT(Worth.NONE, "lineage-left"),
     FOUNDING_RESTORES(Worth.OPTIONAL, "founding-restores"),
     ARCHIVE_SEEN(Worth.OPTIONAL, "archive-seen"),

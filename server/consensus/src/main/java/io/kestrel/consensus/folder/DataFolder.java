@@ -45,10 +45,8 @@ public final class DataFolder {
     /** Missing if the history has no parent. */
     private final StoredFile<Lineage> lineageFile;
 
-    /** Where the lineage is kept during a step into another history, which overwrites its own file first. */
-    private final Path leftLineage;
-
-    private final StoredFile<Lineage> leftLineageFile;
+    /** A sole voter has nobody to ask. It also outlasts a step into another history, which overwrites the other file first. */
+    private final StoredFile<Lineage> lineageCopy;
 
     /** In the log's own folder, which may be another volume. Missing if only earlier releases have run on that log. */
     private final StoredFile<OwnerMark> logOwnerFile;
@@ -76,8 +74,7 @@ public final class DataFolder {
                 StoredFile.read(directory.resolve("checkpoint-a"), version, Checkpoint::readFrom),
                 StoredFile.read(directory.resolve("checkpoint-b"), version, Checkpoint::readFrom));
         lineageFile = StoredFile.read(directory.resolve("lineage"), version, Lineage::readFrom);
-        leftLineage = directory.resolve("lineage-left");
-        leftLineageFile = StoredFile.read(leftLineage, version, Lineage::readFrom);
+        lineageCopy = StoredFile.read(directory.resolve("lineage-left"), version, Lineage::readFrom);
         StoredFile<OwnerMark> found = StoredFile.read(logOwnerIn(directory), version, OwnerMark::readFrom);
         owned = new OwnedMark(directory.resolve("log"));
         outdatedOwner =
@@ -87,10 +84,10 @@ public final class DataFolder {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        lineage = leftLineageFile.content() instanceof Lineage left
-                        && left.history().equals(history())
-                ? left
-                : lineageFile.content();
+        lineage =
+                lineageCopy.content() instanceof Lineage copy && copy.history().equals(history())
+                        ? copy
+                        : lineageFile.content();
         logIsUnproved = history() != null && logOwnerFile.owner() == null;
         logIsAdopted = logOwnerFile.content() == OwnerMark.ADOPTED;
     }
@@ -242,6 +239,7 @@ public final class DataFolder {
             if (!stored.damaged() && log.lastIndex() > 0) reportMissing(stored);
             stored.file().write(bootVote().writeTo(owner()).toBytes());
         }
+        mendLineage();
         boolean claimed = logOwnerFile.owner() instanceof Identity owner
                 && owner.history().equals(history())
                 && logOwnerFile.content() != OwnerMark.NONE;
@@ -373,8 +371,24 @@ public final class DataFolder {
     /** For the history that this folder has. */
     public synchronized void saveLineage(Lineage own) {
         check(own.history().equals(Objects.requireNonNull(identity).history()), "the lineage is another history's");
-        lineageFile.file().write(own.writeTo(owner()).toBytes());
+        write(own, lineageCopy);
+        write(own, lineageFile);
         lineage = own;
+    }
+
+    private void write(Lineage known, StoredFile<Lineage> either) {
+        either.file().write(known.writeTo(owner()).toBytes());
+    }
+
+    /** The file itself may be of a step that was interrupted, and must then stay. */
+    private void mendLineage() {
+        if (!(lineage() instanceof Lineage own)) return;
+        try {
+            if (lineageFile.content() == null) write(own, lineageFile);
+            if (!own.equals(lineageCopy.content())) write(own, lineageCopy);
+        } catch (UncheckedIOException e) {
+            LOG.warn("The list of ancestors stays in one file until the next start.", e);
+        }
     }
 
     /** The later of the two, before either has been held against the log. */
@@ -393,17 +407,16 @@ public final class DataFolder {
      */
     public synchronized void enter(Lineage next, boolean whole) {
         Identity known = Objects.requireNonNull(identity);
-        if (lineage() instanceof Lineage own)
-            leftLineageFile.file().write(own.writeTo(owner()).toBytes());
+        if (lineage() instanceof Lineage own) write(own, lineageCopy);
         lineageFile.file().write(next.writeTo(known.encode()).toBytes());
         Identity entered = known.withHistory(next.history()).withLostData(known.lostData() && !whole);
         writeLogOwner(entered.encode(), logIsAdopted);
         saveIdentity(entered);
         // Any of these may one day stand in for the identity, and must not then lead back to the old history.
-        lineageFile.file().write(next.writeTo(owner()).toBytes());
+        write(next, lineageFile);
         saveVote(bootVote().withFloor(next.base()));
         checkpointFiles.forEach(_ -> saveCheckpoint(bootCheckpoint.withoutStartsAfter(next.base())));
-        remove(leftLineage);
+        write(next, lineageCopy);
     }
 
     /** After a vouch its floor is at least the log that was kept, which no leader may lack. */

@@ -124,19 +124,20 @@ public record Lineage(UUID history, List<Fork> forks, Set<Long> willingBoots) {
                 .orElse(0);
     }
 
-    /** As they are published. */
+    /** As they are published. If the earliest was itself a fork's, nothing tells its cursors from lost positions, so it shares nothing. */
     public List<Ancestor> ancestors() {
         List<Fork> wholeForks = wholeForks();
         List<Ancestor> ancestors = new ArrayList<>();
         boolean sameCluster = true;
         for (Fork own : forks) {
             Fork whole = wholeForks.get(ancestors.size());
+            boolean isCutShort = ancestors.size() == forks.size() - 1 && HistoryIds.hasParent(own.parent());
             sameCluster &= own.keepsTheLog() || own.parentDead();
             ancestors.add(new Ancestor(
                     own.parent(),
                     own.cause(),
                     own.point(),
-                    Position.of(whole.sharedThrough()),
+                    isCutShort ? Position.START : Position.of(whole.sharedThrough()),
                     whole.followers(),
                     sameCluster));
         }

@@ -12,6 +12,7 @@ import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Ancestor.Cause;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Position;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,19 @@ class LineageTest {
                         tuple(id(1), 30L, 28L, NOBODY, true),
                         tuple(id(0), 10L, 10L, NOBODY, true));
         assertThat(Lineage.parse(lineage.toBytes())).isEqualTo(lineage);
+    }
+
+    /** As after a restore from the archive of a node that had lost its lineage. Where the parent's own cursors began is unknown. */
+    @Test
+    void nothingIsSharedWithAnAncestorWhoseOwnParentIsUnknown() {
+        UUID forked = Lineage.newChildOf(id(0), null, head(1));
+        UUID restored = Lineage.newChildOf(forked, null, head(3));
+        Lineage lineage = Lineage.of(restored, Fork.restoring(forked, head(3), true), null, Set.of());
+
+        var cursors = Cursors.of(restored, lineage.ancestors());
+
+        assertThat(cursors.find(2)).as("a position that the first fork lost").isEmpty();
+        assertThat(cursors.find(cursors.cursorOf(Position.of(2)))).contains(Position.of(2));
     }
 
     @Test
