@@ -9,6 +9,7 @@ from test_histories import SALE, Played, is_stopped, node
 
 import kestrel_client as k
 from kestrel_client._cursors import Cursors
+from kestrel_client._lineage import Lineage
 from kestrel_client._proto import store_pb2 as pb
 from kestrel_client._proto.admin_pb2 import Ancestor, NodeStatus
 from kestrel_client._steps import Call, Step, Subscribe
@@ -47,6 +48,12 @@ class Recording(Played):
 def test_a_fork_below_an_earlier_one_keeps_none_of_its_cursors() -> None:
     cursors = Cursors(THIRD, [left(SECOND, 5, 12), left(FIRST, 5, 10, "RESTORE")])
     assert [cursors.find(each) for each in (5, 6, BASE, BASE + 1, LATER_BASE + 1)] == [5, None, None, None, 6]
+
+
+def test_a_refusal_offers_only_what_helps() -> None:
+    ancestors = [left(PREVIOUS_RELEASES, 20, cause="RESTORE"), left(FIRST, 10, cause="RESTORE")]
+    with pytest.raises(k.Invalid, match=f"Name its history.*--forget-history {FIRST}"):
+        Lineage(SECOND, ancestors, (), None).position_of("after", 15)
 
 
 def test_forgetting_a_history_lets_positions_pass_until_the_next_fork() -> None:

@@ -102,12 +102,21 @@ export class Lineage {
       cursor >= LEAST_BASE
         ? "It is of events that a restore, a vouch or an accepted loss may have lost. Drop what was built from them, " +
           "and read again"
-        : `A restore, a vouch or an accepted loss may have given the positions beyond ${this.cursors.plainThrough} to ` +
-          "other events. Send the `cursor` that came with the position, or name its history, as in " +
-          "`history: kestrel.history`. Or, once no " +
-          `caller holds a position from before, start the nodes with --forget-history ${this.ancestors[0]?.history}`;
+        : this.#remedyForAPosition(cursor);
     const message = `${field}: ${cursor} is no cursor of the history ${this.history}. ${remedy}`;
     return new InvalidError("OTHER_HISTORY", field, message);
+  }
+
+  /** It offers to forget no more than it must, and no cursor where an earlier release's fork has given none. */
+  #remedyForAPosition(sent: bigint): string {
+    const ended = this.ancestors.find(({ sharedThrough }) => sent > sharedThrough);
+    const name =
+      this.cursors.of(sent) === Number(sent) ? "Name" : "Send the `cursor` that came with the position, or name";
+    return (
+      `A restore, a vouch or an accepted loss may have given the positions beyond ${this.cursors.plainThrough} to ` +
+      `other events. ${name} its history, as in \`history: kestrel.history\`. Or, once no caller holds a position from ` +
+      `before, start the nodes with --forget-history ${ended?.history}`
+    );
   }
 }
 

@@ -4,6 +4,7 @@ import { test, type TestContext } from "node:test";
 import { Cursors } from "../src/cursors.js";
 import { Ancestor_Cause, Ancestor_Followers, AncestorSchema } from "../src/generated/kestrel/v1/admin_pb.js";
 import type { Ancestor } from "../src/generated/kestrel/v1/admin_pb.js";
+import { Lineage } from "../src/lineage.js";
 import { answer, HANG, HISTORY, scripted, stored } from "./scripted-node.js";
 
 const SECOND = "01a3185c-5000-7800-8000-000000000002";
@@ -53,6 +54,13 @@ test("a fork below an earlier one keeps none of its cursors", () => {
   const ancestors = [left(SECOND, 5n, 12n), left(HISTORY, 5n, 10n, RESTORED)];
   assert.deepEqual(found(THIRD, ancestors, 5, LATER_BASE + 1), [5n, 6n]);
   assert.deepEqual(found(THIRD, ancestors, 6, BASE, BASE + 1), [undefined, undefined, undefined]);
+});
+
+test("a refusal offers only what helps", () => {
+  const ancestors = [left(PREVIOUS_RELEASES, 20n, 20n, RESTORED), left(HISTORY, 10n, 10n, RESTORED)];
+  assert.throws(() => new Lineage(SECOND, ancestors, [], undefined).positionOf("after", 15n), {
+    message: new RegExp(`Name its history.*--forget-history ${HISTORY}`),
+  });
 });
 
 test("forgetting a history lets positions pass until the next fork", () => {

@@ -74,11 +74,14 @@ class Lineage:
         remedy = "It is of events that a restore, a vouch or an accepted loss may have lost. Drop what was built"
         remedy += " from them, and read again"
         if cursor < LEAST_BASE:
+            # It offers to forget no more than it must, and no cursor where an earlier release's fork has given none.
+            ended = next(each for each in self.ancestors.values() if cursor > each.shared_through)
+            has_cursor = self.cursors.cursor_of(cursor) != cursor
+            send = "Send the cursor that came with the position" if has_cursor else "Name its history"
             remedy = (
                 f"A restore, a vouch or an accepted loss may have given the positions beyond"
-                f" {self.cursors.plain_through} to other events. Send the cursor that came with the position. Or, once"
-                f" no caller holds a position from before, start the nodes with --forget-history"
-                f" {next(iter(self.ancestors))}"
+                f" {self.cursors.plain_through} to other events. {send}. Or, once no caller holds a position from"
+                f" before, start the nodes with --forget-history {ended.history}"
             )
         raise Invalid("OTHER_HISTORY", field, f"{cursor} is no cursor of the history {self.history}. {remedy}")
 
