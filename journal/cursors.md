@@ -34,7 +34,7 @@ node has entered another history.
 
 ## What remains
 
-- Two histories that do not know of each other are kept apart only by their founders' clocks. If the later one's is behind, its
-  cursors reach the other's after a million events for each second.
+- Two histories that do not know of each other are kept apart only by their founders' clocks. The one with the lower base
+  reaches the other's cursors after a million events for each second between them. Until then [they lie beyond its head](bugs/foreign-cursor-looks-up-to-date.md).
 - `--forget-history` names the ended history. If it is still set when a second restore of that history begins, the first restore's positions pass.
 - A node of `e82adefd` knows no cursors. No fork begins beside one, but one that was away can join later while the entry format is 5.
