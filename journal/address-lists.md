@@ -27,8 +27,12 @@ machines. It waits only beside a rehearsal, as before.
 id was no option there, since the Helm chart and `up` start replicas before the cluster has one. Their lists are exactly the voters,
 which needs no id.
 
-**What remains.** One name that lists several hosts is one address. If its hosts are of two clusters it is refused. If only another
-cluster's hosts answer, that one is used, also while the rest are paused, which the old rule sometimes refused. Only the id tells.
+**One name that lists several hosts** is one address. If its hosts are of two clusters it is refused. At first the old rule went for
+names too, and an independent check showed the cost: with the real cluster paused, a name led to a rehearsal at one of its hosts, which
+`e82adefd` refused. So the rule's count of silent hosts is back for names alone, as `AddressList.doubtAbout`. To demand the id of every such
+name would end the guess, but would stop programs that use a name for a cluster's voters, and `localhost` lists two hosts as well.
+
+**What remains.** If the other hosts of a name refuse the connection, or too few are silent, the cluster that answers is used. Only the id tells.
 
 **Earlier reproductions** that pass several addresses with no id can no longer set their cases up. `lab/known-bugs/upgraded` adds
 the id, for commands as a launcher and for client libraries with `--naming`. It also gives `certs` its roles, and a scoped token

@@ -122,3 +122,25 @@ def sell_beside_an_unready_node(lists_members: bool, timeout: float, knows_histo
     finally:
         healthy.stop(0)
         empty.stop(0)
+
+
+@pytest.mark.parametrize(("rehearses", "frozen"), [(True, 1), (False, 2)])
+def test_a_name_does_not_lead_to_a_stranger_while_its_other_hosts_are_paused(
+    rehearses: bool, frozen: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stranger = leader()
+    if rehearses:
+        stranger.ancestors.add(history=str(uuid4()), same_cluster=False)
+    server, port = serve("127.0.0.1:0", stranger, SOLD)
+    ips = [f"127.0.0.{number + 1}" for number in range(frozen + 1)]
+    records = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (ip, 0)) for ip in ips]
+    paused = [socket.create_server((ip, port)) for ip in ips[1:]]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: records)
+    try:
+        with pytest.raises(k.Refused):
+            sell(f"localhost:{port}", timeout=4)
+        assert sell(f"{stranger.history}@localhost:{port}", timeout=60).first == 5
+    finally:
+        server.stop(0)
+        for listener in paused:
+            listener.close()

@@ -74,6 +74,26 @@ export function impliedCluster(
   return new InvalidError("MALFORMED", "addresses", message);
 }
 
+/** Why the cluster that answers at a name with no id is not used. Another may be paused at its `silent` hosts. */
+export function doubtAbout(
+  answering: string,
+  nodes: ReadonlyMap<string, NodeStatus>,
+  silent: readonly string[],
+): string | undefined {
+  const isAHost = (host: string) => split(host).ip !== undefined;
+  const all = [...nodes.values()];
+  const paused = silent.filter(isAHost);
+  const answered = Math.max(1, [...nodes.keys()].filter(isAHost).length);
+  const absent = new Set(all.flatMap(({ members }) => members.filter(({ voter }) => voter).map(({ id }) => id)));
+  for (const { node } of all) absent.delete(node);
+  const hasStrangers = paused.length > absent.size;
+  const doubtful = all.some(({ ancestors }) => ancestors.some((each) => !each.sameCluster))
+    ? hasStrangers || paused.length >= answered
+    : hasStrangers && paused.length > answered && !all.some(({ role }) => role === NodeStatus_Role.REPLICA);
+  const advice = `so another cluster may be meant. If not, write ${answering}@ before the name`;
+  return doubtful ? `there is no answer from ${describe(paused)}, ${advice}` : undefined;
+}
+
 /**
  * Whether a cluster may only be paused or restarting, although others answer at some of its addresses. It decides
  * between a wait and an error, and never which cluster is used.

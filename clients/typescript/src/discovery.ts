@@ -1,4 +1,4 @@
-import { clusterOf, descends, impliedCluster, isOf, mayBeAway, type AddressList } from "./addresses.js";
+import { clusterOf, descends, doubtAbout, impliedCluster, isOf, mayBeAway, type AddressList } from "./addresses.js";
 import { InvalidError } from "./errors.js";
 import type { NodeStatus } from "./generated/kestrel/v1/admin_pb.js";
 import { split } from "./hosts.js";
@@ -36,6 +36,8 @@ export class Discovery {
     const seeds = new Map([...nodes].filter(([address]) => this.given.addresses.includes(split(address).address)));
     const cluster = this.given.cluster ?? impliedCluster(this.given.addresses, seeds);
     if (cluster instanceof InvalidError) return { own: [], denial: cluster };
+    const doubt = cluster && !this.given.cluster && doubtAbout(cluster, seeds, silent);
+    if (doubt) return { own: [], doubt };
 
     const own = all.filter((node) => !node.history || (cluster && this.#isOwn(cluster, node, all)));
     // One that has yet to hear of a vouch has fewer ancestors.

@@ -19,9 +19,9 @@ async function named(t: TestContext, addresses: string[]) {
   return { kestrel, port, node };
 }
 
-async function frozenAt(t: TestContext, port: number) {
+async function frozenAt(t: TestContext, port: number, host = "127.0.0.2") {
   const sockets: Socket[] = [];
-  const server = createServer((socket) => sockets.push(socket.on("error", () => {}))).listen(port, "127.0.0.2");
+  const server = createServer((socket) => sockets.push(socket.on("error", () => {}))).listen(port, host);
   t.after(() => {
     sockets.forEach((socket) => socket.destroy());
     server.close();
@@ -74,6 +74,24 @@ test("a name that lists two clusters is refused, unless one of them is named", a
   assert.equal((await meant.append(SALE)).kind, "committed");
   assert.deepEqual([node.requests.length, other.requests.length], [0, 1]);
 });
+
+for (const [kind, paused, ancestors] of [
+  ["a rehearsal", ["127.0.0.2"], [{ history: HISTORY.replace(/1$/, "2"), sameCluster: false }]],
+  ["an unrelated cluster", ["127.0.0.2", "127.0.0.3"], []],
+] as const) {
+  test(`a name does not lead to ${kind} while its other hosts are paused`, async (t) => {
+    const { kestrel, port, node } = await named(t, ["127.0.0.1", ...paused]);
+    node.status.ancestors = ancestors;
+    for (const host of paused) await frozenAt(t, port, host);
+
+    assert.equal((await kestrel.append(SALE, { timeout: 3_000 })).kind, "refused");
+    assert.deepEqual(node.requests, []);
+
+    const meant = new Kestrel(`${HISTORY}@voters.test:${port}`, { timeout: 60_000 });
+    t.after(() => meant.close());
+    assert.equal((await meant.append(SALE)).kind, "committed");
+  });
+}
 
 test("a name's first address may be frozen", async (t) => {
   const { kestrel, port } = await named(t, ["127.0.0.2", "127.0.0.1"]);

@@ -62,6 +62,21 @@ def implied_cluster(given: list[str], nodes: Mapping[str, NodeStatus]) -> str | 
     return answering
 
 
+def doubt_about(answering: str, nodes: Mapping[str, NodeStatus], silent: Collection[str]) -> str | None:
+    """Why the cluster that answers at a name with no id is not used. Another may be paused at its `silent` hosts."""
+    paused = [host for host in silent if host != address_of(host)]
+    answered = max(1, sum(host != address_of(host) for host in nodes))
+    absent = {m.id for node in nodes.values() for m in node.members if m.voter} - {node.node for node in nodes.values()}
+    has_strangers = len(paused) > len(absent)
+    if any(not ancestor.same_cluster for node in nodes.values() for ancestor in node.ancestors):
+        doubtful = has_strangers or len(paused) >= answered
+    else:
+        beside_a_replica = any(node.role == NodeStatus.REPLICA for node in nodes.values())
+        doubtful = has_strangers and len(paused) > answered and not beside_a_replica
+    advice = f"so another cluster may be meant. If not, write {answering}@ before the name"
+    return f"there is no answer from {describe(paused)}, {advice}" if doubtful else None
+
+
 def may_be_away(addresses: list[str], strangers: Mapping[str, NodeStatus], silent: Collection[str] = ()) -> bool:
     """Whether a cluster may only be paused or restarting, although others answer at some of its addresses.
 

@@ -3,7 +3,7 @@
 import math
 import time
 
-from ._addresses import cluster_of, descends, implied_cluster, is_of, may_be_away
+from ._addresses import cluster_of, descends, doubt_about, implied_cluster, is_of, may_be_away
 from ._errors import Invalid
 from ._hosts import address_of, hosts_of
 from ._proto.admin_pb2 import NodeStatus, StatusRequest
@@ -55,7 +55,9 @@ class Discovery:
         outcomes = yield from statuses(hosts, metadata, timeout, replied_at)
         ended = time.monotonic()
         nodes = {address: node for address, node in outcomes.items() if isinstance(node, NodeStatus)}
-        self._note_silences(outcomes)
+        # A look-up that was too slow has hidden the hosts, and says nothing of them.
+        unasked = frozenset() if resolved else self._silent.difference(outcomes)
+        self._silent = unasked | self._silent_among(outcomes)
         denial = next((outcome for outcome in outcomes.values() if isinstance(outcome, Invalid)), None)
         if not nodes and not denial:
             budget.note_failure(ended - started)
@@ -70,6 +72,9 @@ class Discovery:
         if waits and not ready:
             budget.note_failure(ended - began)
             raise Setback("not every address has answered yet")
+        if cluster and not self._name and (doubt := doubt_about(cluster, nodes, self._silent)):
+            budget.note_failure(ended - began)
+            raise Setback(doubt)
         if ready:
             # One that has yet to hear of a vouch has fewer ancestors.
             best = max(ready, key=lambda address: len(own[address].ancestors))
@@ -90,9 +95,9 @@ class Discovery:
                 raise Invalid("OTHER_HISTORY", "addresses", why)
         raise Setback("no node of the cluster can be reached")
 
-    def _note_silences(self, outcomes: dict[str, NodeStatus | Setback | Invalid]) -> None:
+    def _silent_among(self, outcomes: dict[str, NodeStatus | Setback | Invalid]) -> frozenset[str]:
         """Once gRPC has given a silent address up, calls to it fail at once. So it stays silent until it refuses."""
-        self._silent = frozenset(
+        return frozenset(
             address
             for address, outcome in outcomes.items()
             if isinstance(outcome, Setback)

@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,6 +76,45 @@ public record AddressList(@Nullable ClusterId cluster, List<String> addresses) {
                                         .map(HostAddress::parse)
                                         .toList()),
                                 new AddressList(answering.get(), addresses)));
+    }
+
+    /**
+     * Why the cluster that answers at a name with no id is not used: another may be paused at the name's other hosts. This only ever
+     * refuses. That it finds nothing is no proof, which only the id gives.
+     *
+     * @param answers by {@link HostAddress}
+     * @param silent the addresses and hosts that let a request wait. One that refuses is no sign: localhost often lists one.
+     */
+    public static Optional<String> doubtAbout(
+            ClusterId answering, Map<String, NodeStatus> answers, Set<String> silent) {
+        List<HostAddress> paused = hostsAmong(silent);
+        int answered = Math.max(1, hostsAmong(answers.keySet()).size());
+        Collection<NodeStatus> nodes = answers.values();
+        Set<String> absentVoters = new HashSet<>();
+        nodes.forEach(
+                node -> node.members().stream().filter(Member::voter).forEach(voter -> absentVoters.add(voter.id())));
+        nodes.forEach(node -> absentVoters.remove(node.node()));
+        boolean hasStrangers = paused.size() > absentVoters.size();
+        boolean rehearses =
+                nodes.stream().flatMap(node -> node.ancestors().stream()).anyMatch(each -> !each.sameCluster());
+        // A name that lists one read replica is likely to list more.
+        boolean doubtful = rehearses
+                ? hasStrangers || paused.size() >= answered
+                : hasStrangers
+                        && paused.size() > answered
+                        && nodes.stream().noneMatch(node -> node.role() == NodeStatus.Role.REPLICA);
+        if (!doubtful) return Optional.empty();
+        return Optional.of(
+                "there is no answer from %s, so another cluster may be meant. If not, write %s@ before the name"
+                        .formatted(HostAddress.describe(paused), answering));
+    }
+
+    private static List<HostAddress> hostsAmong(Set<String> all) {
+        return all.stream()
+                .sorted()
+                .map(HostAddress::parse)
+                .filter(host -> host.ip() != null)
+                .toList();
     }
 
     /**

@@ -141,6 +141,15 @@ final class Discovery {
             report(unnamed);
             return;
         }
+        if (given.cluster() == null && cluster != null) {
+            String doubt = AddressList.doubtAbout(cluster, answersAtTheGivenAddresses(), silent())
+                    .orElse(null);
+            if (doubt != null) {
+                cluster = null;
+                report(Failures.unavailable(doubt));
+                return;
+            }
+        }
         List<NodeStatus> own = answers.values().stream().filter(this::isOwn).toList();
         NodeStatus ready = own.stream()
                 .filter(node -> node.ready() && own.stream().noneMatch(other -> succeeds(other, node)))
@@ -159,10 +168,10 @@ final class Discovery {
         if (allHeard) report(whyNoneServes());
     }
 
-    private boolean mayBeAway() {
+    private Set<String> silent() {
         Set<String> silent = new HashSet<>(silences.among(given.addresses()));
         names.forEach(name -> silent.addAll(name.silent()));
-        return AddressList.mayBeAway(given.addresses(), answersAtTheGivenAddresses(), silent);
+        return silent;
     }
 
     private Map<String, NodeStatus> answersAtTheGivenAddresses() {
@@ -213,7 +222,7 @@ final class Discovery {
                             answer.getKey(),
                             ClusterId.of(node).orElse(null),
                             node.history());
-            return mayBeAway()
+            return AddressList.mayBeAway(given.addresses(), answersAtTheGivenAddresses(), silent())
                     ? Failures.unavailable(why)
                     : new InvalidRequestException(new Invalid(Invalid.Kind.OTHER_HISTORY, "addresses", why));
         }

@@ -81,6 +81,25 @@ class NamesTest extends RealProcessTest {
     }
 
     @Test
+    void aNameDoesNotLeadToAStrangerWhileMostOfItsHostsArePaused() throws IOException {
+        start(1);
+        int port = NodeSpec.port(cluster.grpcAddresses().getFirst());
+        frozen("127.0.0.2", port);
+        frozen("127.0.0.3", port);
+        hosts("1 voters", "2 voters", "3 voters");
+        String id = cluster.leader().awaitReady().history() + "@";
+
+        assertThatThrownBy(() -> runThrough("voters:" + port, "member", "list"))
+                .hasMessageContainingAll("another cluster may be meant", id);
+        assertThatThrownBy(() -> runThrough("voters:" + port, "append", "SeatSold", "--timeout", "5"))
+                .hasMessageContaining("Refused");
+        assertThat(logOfEveryNode()).isEmpty();
+
+        appendThrough(id + "voters:" + port);
+        assertThat(logOfEveryNode()).hasSize(1);
+    }
+
+    @Test
     void aClientFollowsANameThatMovesWhateverItsJvmCaches() throws IOException {
         start(1);
         int port = NodeSpec.port(cluster.grpcAddresses().getFirst());
@@ -220,7 +239,8 @@ class NamesTest extends RealProcessTest {
         command.addAll(JvmFlags.light());
         command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS));
         command.addAll(List.of(words));
-        command.addAll(List.of("--connect", address, "--timeout", "" + PATIENCE.toSeconds()));
+        command.addAll(List.of("--connect", address));
+        if (!command.contains("--timeout")) command.addAll(List.of("--timeout", "" + PATIENCE.toSeconds()));
         // In a file, since the class path would push the cause of a failure out of sight.
         try {
             Path arguments = Files.write(

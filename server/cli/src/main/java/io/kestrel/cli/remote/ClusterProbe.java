@@ -114,6 +114,15 @@ record ClusterProbe(
                     if (cluster == null) {
                         Map<String, NodeStatus> all = withHosts(answers, hosts, silent);
                         cluster = (needsId ? given.impliedCluster(all) : ClusterId.ofAll(all)).orElse(null);
+                        if (cluster != null
+                                && AddressList.doubtAbout(cluster, all, silent).orElse(null) instanceof String doubt)
+                            return new ClusterProbe(
+                                    null,
+                                    answers,
+                                    Map.of(),
+                                    excuses,
+                                    "The address names no cluster, and " + doubt + ".",
+                                    true);
                     }
                 } catch (InvalidRequestException unnamed) {
                     return new ClusterProbe(
