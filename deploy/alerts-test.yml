@@ -89,3 +89,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: kestrel, view: cut-off, version: "1", severity: page}
             exp_annotations: {summary: "The view cut-off has stopped, or has no instance left. The console says why."}
+
+  - name: a node that is cut off does not page for follow-ups that have been settled
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_has_leader{job="kestrel", instance="n1"}', values: 1x20}
+      - {series: 'kestrel_has_leader{job="kestrel", instance="n3"}', values: 0x20}
+      - {series: 'kestrel_follow_ups_unsettled{job="kestrel", instance="n1"}', values: 2x5 0x15}
+      - {series: 'kestrel_follow_ups_unsettled{job="kestrel", instance="n3"}', values: 1x20}
+    alert_rule_test:
+      - alertname: KestrelFollowUpsDeclined
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: kestrel, severity: page}
+            exp_annotations:
+              summary: "Rules have declined 2 follow-ups, whose seats may stay held. Retry or dismiss them: see `kestrel follow-up declined`."
+      - {alertname: KestrelFollowUpsDeclined, eval_time: 10m, exp_alerts: []}

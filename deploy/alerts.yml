@@ -165,8 +165,8 @@ groups:
           summary: "Follow-ups have been due for over a minute. Does the cluster commit?"
 
       - alert: KestrelFollowUpsDeclined
-        # The most of any node, since one that is cut off has not heard of the latest.
-        expr: max by (job) (kestrel_follow_ups_unsettled) > 0
+        # Of any node that has a leader, since one that is cut off hears of no dismissal.
+        expr: max by (job) (kestrel_follow_ups_unsettled and on (job, instance) kestrel_has_leader == 1) > 0
         labels: {severity: page}
         annotations:
           summary: "Rules have declined {{ $value }} follow-ups, whose seats may stay held. Retry or dismiss them: see `kestrel follow-up declined`."
