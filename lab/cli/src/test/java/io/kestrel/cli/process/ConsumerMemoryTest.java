@@ -162,6 +162,10 @@ class ConsumerMemoryTest extends RealProcessTest {
         kestrel.consumers().discard("c0", parked.get(1));
         kestrel.consumers().replay("c0", parked.getFirst());
         assertThat(settle(kestrel, 1, null)).containsExactly(parked.getFirst());
+        await(
+                "the position before the oldest message that is left",
+                () -> kestrel.consumers().list().getFirst().position().value() + 1
+                        == parked.get(2).value());
         assertThat(kestrel.consumers().replay("c0")).isEqualTo(198);
         assertThat(settle(kestrel, 198, null)).containsExactlyInAnyOrderElementsOf(parked.subList(2, 200));
         await("no lag", () -> kestrel.consumers().list().getFirst().lagEvents() == 0);

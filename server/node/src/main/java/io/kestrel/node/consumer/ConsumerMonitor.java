@@ -34,11 +34,13 @@ public final class ConsumerMonitor implements AutoCloseable {
     /** What was counted in one index does not hold for the next. */
     private record Counted(long consumer, int indexGeneration) {}
 
+    private record Tally(SettledMark mark, LagCounter counter) {}
+
     private final LocalState state;
     private final LongSupplier clockMillis;
     private final Failures failures;
     private final Loop loop;
-    private final Map<Counted, LagCounter> counters = new ConcurrentHashMap<>();
+    private final Map<Counted, Tally> tallies = new ConcurrentHashMap<>();
     private volatile List<Map<String, Object>> latest = List.of();
     /** The figures of the round that is under way, by name. */
     private final SequencedMap<String, Map<String, Object>> round = new LinkedHashMap<>();
@@ -93,7 +95,7 @@ public final class ConsumerMonitor implements AutoCloseable {
                 return Loop.AGAIN;
             }
             latest = List.copyOf(round.values());
-            counters.keySet().retainAll(inRound);
+            tallies.keySet().retainAll(inRound);
             seen = view.end().chain();
         } catch (RuntimeException failure) {
             failures.explain(failure);
@@ -127,16 +129,24 @@ public final class ConsumerMonitor implements AutoCloseable {
 
     private Optional<Reading> read(StoredConsumer consumer) {
         var counted = new Counted(consumer.id(), state.indexed().generation());
-        LagCounter counter = counters.computeIfAbsent(counted, _ -> new LagCounter(STEP_NANOS));
+        var rows = new ConsumerRows(consumer.id());
+        Tally tally = tallies.computeIfAbsent(
+                counted, _ -> new Tally(new SettledMark(rows, STEP_NANOS), new LagCounter(STEP_NANOS)));
         ConsumerProgress progress;
         LagCounter.Lag lag;
-        synchronized (counter) {
+        boolean hasMark = true;
+        synchronized (tally.counter()) {
             // The newest, since the counter may be ahead of the caller's.
             IndexView view = state.indexed().view();
-            progress = new ConsumerRows(consumer.id()).progress(view);
+            progress = rows.progress(view);
             if (progress == null) return Optional.empty();
-            lag = counter.advance(consumer.definition().query(), progress, view);
+            if (consumer.definition().strict()) {
+                hasMark = tally.mark().advance(progress, view);
+                progress = progress.settledThrough(tally.mark().settledThrough());
+            }
+            lag = tally.counter().advance(consumer.definition().query(), progress, view);
         }
+        boolean hasAge = hasMark && lag.hasAge();
         long lagMillis = lag.events() == 0
                 ? 0
                 : clockMillis.getAsLong()
@@ -147,8 +157,8 @@ public final class ConsumerMonitor implements AutoCloseable {
                 lag.events(),
                 Math.max(0, lagMillis),
                 progress.parked(),
-                !lag.isCounted() || !lag.hasAge());
-        return Optional.of(new Reading(counted, status, lag.hasAge()));
+                !lag.isCounted() || !hasAge);
+        return Optional.of(new Reading(counted, status, hasAge));
     }
 
     @Override

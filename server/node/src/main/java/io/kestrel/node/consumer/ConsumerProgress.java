@@ -19,6 +19,11 @@ record ConsumerProgress(
         long replayThrough,
         long replayId,
         long lastReplayed) {
+    ConsumerProgress settledThrough(long position) {
+        return new ConsumerProgress(
+                frontier, position, unsettledEvents, parked, replayAfter, replayThrough, replayId, lastReplayed);
+    }
+
     static ConsumerProgress startingAfter(long position) {
         return new ConsumerProgress(position, position, 0, 0, 0, 0, 0, 0);
     }

@@ -141,6 +141,15 @@ record ConsumerRows(long id) {
         return entries;
     }
 
+    /** The first open message of the first page that begins here or later. */
+    OptionalLong firstOpen(IndexView view, long from) {
+        byte[] pages = part('o');
+        return view.rows(join(pages, bytesOf(from)), endOf(pages), 1).stream()
+                .flatMapToLong(row -> PageRow.decode(row.value()).stream()
+                        .mapToLong(message -> numberIn(rest(row, pages)) + message.offset()))
+                .min();
+    }
+
     static boolean isPage(byte[] key) {
         int kindAt = STATES.length + Long.BYTES;
         return key.length > kindAt
