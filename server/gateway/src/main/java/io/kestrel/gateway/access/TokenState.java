@@ -3,6 +3,7 @@ package io.kestrel.gateway.access;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.TypePatterns;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Set;
@@ -60,6 +61,10 @@ public final class TokenState {
     /** It never changes, so a stream's query is checked once. Another scope makes another state. */
     Scope scope() {
         return scope;
+    }
+
+    public TypePatterns readableTypes() {
+        return scope.reads().given();
     }
 
     public boolean limitsTypes() {

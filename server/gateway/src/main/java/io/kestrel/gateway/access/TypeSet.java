@@ -1,6 +1,9 @@
 package io.kestrel.gateway.access;
 
+import static io.kestrel.node.api.TypePatterns.STAR;
+
 import io.kestrel.model.Query;
+import io.kestrel.node.api.TypePatterns;
 import io.kestrel.protocol.direct.TagRead;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -10,19 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Event types, given as names, and as prefixes that end in a star. Like types, they are compared byte for byte. */
 public final class TypeSet implements TagRead.NameTest {
-    private static final String STAR = "*";
-
     public static final TypeSet ALL = of(List.of(STAR));
     public static final TypeSet NONE = of(List.of());
 
-    private final List<String> patterns;
+    private final TypePatterns given;
     /** Each pattern in UTF-8, without its star. */
     private final byte[][] stems;
 
     private final boolean[] isPrefix;
 
     private TypeSet(List<String> patterns) {
-        this.patterns = patterns;
+        this.given = new TypePatterns(patterns);
         stems = new byte[patterns.size()][];
         isPrefix = new boolean[patterns.size()];
         for (int i = 0; i < stems.length; i++) {
@@ -45,7 +46,11 @@ public final class TypeSet implements TagRead.NameTest {
     }
 
     public List<String> patterns() {
-        return patterns;
+        return given.patterns();
+    }
+
+    TypePatterns given() {
+        return given;
     }
 
     public boolean isAll() {
@@ -53,10 +58,7 @@ public final class TypeSet implements TagRead.NameTest {
     }
 
     public boolean contains(String type) {
-        for (int i = 0; i < stems.length; i++) {
-            if (covers(patterns.get(i), type)) return true;
-        }
-        return false;
+        return given.contains(type);
     }
 
     @Override
@@ -70,40 +72,29 @@ public final class TypeSet implements TagRead.NameTest {
 
     /** Whether the query can match no other type, whatever the log holds. */
     public boolean confines(Query query) {
-        if (isAll()) return true;
-        for (Query.Item item : query.items()) {
-            if (item.types().isEmpty()) return false;
-            for (String type : item.types()) {
-                if (!contains(type)) return false;
-            }
-        }
-        return !query.items().isEmpty();
+        return given.confines(query);
     }
 
     TypeSet intersection(TypeSet other) {
         return of(Stream.concat(
-                        patterns.stream().filter(other::contains),
-                        other.patterns.stream().filter(this::contains))
+                        patterns().stream().filter(other::contains),
+                        other.patterns().stream().filter(this::contains))
                 .toList());
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof TypeSet set && patterns.equals(set.patterns);
+        return other instanceof TypeSet set && given.equals(set.given);
     }
 
     @Override
     public int hashCode() {
-        return patterns.hashCode();
+        return given.hashCode();
     }
 
     @Override
     public String toString() {
-        return String.join(",", patterns);
-    }
-
-    private static boolean covers(String pattern, String type) {
-        return pattern.endsWith(STAR) ? type.regionMatches(0, pattern, 0, pattern.length() - 1) : type.equals(pattern);
+        return String.join(",", patterns());
     }
 
     private static String stem(String pattern) {

@@ -28,6 +28,6 @@ public final class VitalCalls {
 
     /** A worker with this token may have tried to confirm, in vain. The leader would take that for silence. It does not block. */
     public static void reportUnheardWorker(AdmissionControl admission, TokenState token) {
-        if (token.grants(Grant.APPEND)) admission.store().consumers().reportUnheardWorker();
+        if (token.grants(Grant.APPEND)) admission.store().consumers().reportUnheardWorker(token.readableTypes());
     }
 }

@@ -65,8 +65,12 @@ public interface Consumers {
      */
     Confirmed confirm(String consumer, String worker, String echo, List<String> receipts, Caller caller);
 
-    /** This node may have failed to pass on a confirmation, so no worker's silence until now counts. This neither blocks nor fails. */
-    void reportUnheardWorker();
+    /**
+     * This node may have failed to pass on a confirmation, so no worker's silence until now counts. This neither blocks nor fails.
+     *
+     * @param readable by the token of that call. Consumers that it may not work for are left alone.
+     */
+    void reportUnheardWorker(TypePatterns readable);
 
     /** These have been sent to the worker, so its time runs, and they cost an attempt if it runs out. This neither blocks nor fails. */
     void confirmHandOver(String consumer, List<ConsumerMessage> messages);

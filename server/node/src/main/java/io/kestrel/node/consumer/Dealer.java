@@ -13,8 +13,10 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Nack;
+import io.kestrel.model.Query;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.TypePatterns;
 import io.kestrel.node.delay.DelayClock;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Loop;
@@ -30,10 +32,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiPredicate;
@@ -79,7 +82,8 @@ public final class Dealer {
     private boolean maySweep = true;
     private volatile boolean hasChanges;
     private volatile boolean ended;
-    private final AtomicBoolean isSilenceExcused = new AtomicBoolean();
+    /** What the tokens read whose confirmations have failed since the last turn. */
+    private final Set<TypePatterns> unheard = ConcurrentHashMap.newKeySet();
     /** Whether the batch that is being gathered has an append with a receipt. For the commit loop's thread. */
     private boolean owesChanges;
 
@@ -185,8 +189,33 @@ public final class Dealer {
     }
 
     /** See {@link RunningHandlers#excuseSilence}. It takes no lock, since an event loop may call it. */
-    void excuseSilence() {
-        isSilenceExcused.set(true);
+    void excuseSilence(TypePatterns readable) {
+        unheard.add(readable);
+    }
+
+    private void excuseTheUnheard(@Nullable IndexView view) {
+        List<TypePatterns> scopes = List.copyOf(unheard);
+        if (scopes.isEmpty()) return;
+        scopes.forEach(unheard::remove);
+        for (ActiveConsumer consumer : holding(lock, () -> List.copyOf(active.values()))) {
+            if (!mayBeWorkedForByOneOf(scopes, consumer, view)) continue;
+            runHolding(lock, () -> {
+                if (consumer.dispatcher() instanceof Dispatcher dispatcher) dispatcher.excuseSilence();
+            });
+        }
+    }
+
+    /** In doubt it may, since a needless excuse costs only time. */
+    private boolean mayBeWorkedForByOneOf(
+            List<TypePatterns> scopes, ActiveConsumer consumer, @Nullable IndexView view) {
+        if (view == null || scopes.stream().anyMatch(TypePatterns::isAll)) return true;
+        try {
+            Query query = consumer.query(view);
+            return scopes.stream().anyMatch(readable -> readable.confines(query));
+        } catch (RuntimeException failure) {
+            host.workers().failures().explain(failure);
+            return true;
+        }
     }
 
     private BitSet use(String name, List<Lease> leases, BiPredicate<Dispatcher, Lease> use) {
@@ -315,11 +344,10 @@ public final class Dealer {
         // While calls are refused before they come here, no worker is silent or late.
         boolean isReachable =
                 host.state().log().hasRoom() && host.state().readiness().isReady();
+        excuseTheUnheard(view);
         long restNanos = changing(() -> {
             long soonest = LONGEST_REST_NANOS;
-            boolean excuses = isSilenceExcused.getAndSet(false);
             for (ActiveConsumer consumer : active.values()) {
-                if (excuses && consumer.dispatcher() instanceof Dispatcher dispatcher) dispatcher.excuseSilence();
                 soonest = Math.min(
                         soonest,
                         consumer.onTime(

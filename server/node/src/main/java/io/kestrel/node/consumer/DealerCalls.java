@@ -7,15 +7,17 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Receipt;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.TypePatterns;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a node makes to the leader's {@link Dealer}, as bytes. Each pair of methods here is the two ends of one. */
@@ -38,7 +40,8 @@ final class DealerCalls {
     private static final long BETWEEN_REPORTS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final DealerLink link;
-    private final AtomicLong reportedNanos = new AtomicLong(System.nanoTime() - BETWEEN_REPORTS_NANOS);
+    /** When the latest reports were sent. One scope's must not suppress another's. */
+    private final Map<TypePatterns, Long> reportedNanos = new ConcurrentHashMap<>();
 
     DealerCalls(DealerLink link) {
         this.link = link;
@@ -55,7 +58,7 @@ final class DealerCalls {
             case RENEW -> answerRenew(dealer, in).thenApply(DealerCalls::encodeStale);
             case HOLDS -> dealer.holds(new Receipt(in.text(), in.text())).thenApply(holds -> new Encoder().flag(holds));
             case UNHEARD -> {
-                dealer.excuseSilence();
+                dealer.excuseSilence(new TypePatterns(in.texts()));
                 yield CompletableFuture.completedFuture(new Encoder());
             }
             case UNPARK ->
@@ -139,13 +142,11 @@ final class DealerCalls {
     }
 
     /** It does not wait. A worker that has only a node which is not ready is cut off, so that one reports nothing. */
-    void reportUnheardWorker() {
-        long lastNanos = reportedNanos.get();
+    void reportUnheardWorker(TypePatterns readable) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastNanos >= BETWEEN_REPORTS_NANOS
-                && link.isReadyWithAnUpgradedLeader()
-                && reportedNanos.compareAndSet(lastNanos, nowNanos))
-            link.send(new Encoder().choice(Kind.UNHEARD), NOTICE_TIMEOUT);
+        reportedNanos.values().removeIf(sentNanos -> nowNanos - sentNanos >= BETWEEN_REPORTS_NANOS);
+        if (link.isReadyWithAnUpgradedLeader() && reportedNanos.putIfAbsent(readable, nowNanos) == null)
+            link.send(new Encoder().choice(Kind.UNHEARD).texts(readable.patterns()), NOTICE_TIMEOUT);
     }
 
     Offer receive(String consumer, Demand demand, long waitNanos, Caller caller) {

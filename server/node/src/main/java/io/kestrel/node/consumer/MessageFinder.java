@@ -147,7 +147,7 @@ final class MessageFinder {
         return new MessageOutline(new EventPositions(positions), goesAlone ? List.of() : orderKeys, goesAlone, bytes);
     }
 
-    private Query query(IndexView view) {
+    Query query(IndexView view) {
         if (keptQuery != null) return keptQuery;
         Query query = ConsumerRows.named(name, view)
                 .orElseThrow(

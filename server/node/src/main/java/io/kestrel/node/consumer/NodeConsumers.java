@@ -17,6 +17,7 @@ import io.kestrel.model.Receipt;
 import io.kestrel.model.ReceivedMessages;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
+import io.kestrel.node.api.TypePatterns;
 import io.kestrel.node.read.Reads;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
@@ -119,8 +120,8 @@ public final class NodeConsumers implements Consumers {
     }
 
     @Override
-    public void reportUnheardWorker() {
-        leader.reportUnheardWorker();
+    public void reportUnheardWorker(TypePatterns readable) {
+        leader.reportUnheardWorker(readable);
     }
 
     @Override
