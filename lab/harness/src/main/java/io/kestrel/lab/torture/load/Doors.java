@@ -91,11 +91,16 @@ final class Doors implements AutoCloseable {
         return handle;
     }
 
-    /** Empty if no node that answers can tell. */
+    /** Empty if no node can tell, or has ever shown that cursor's history. */
     Optional<Position> positionOf(long cursor) {
-        return nodes().stream()
-                .flatMap(node -> to(node, new Dice(0)).history().positionOf(cursor).stream())
-                .findFirst();
+        List<NodeHistory> all =
+                nodes().stream().map(node -> to(node, new Dice(0)).history()).toList();
+        return all.stream()
+                .flatMap(history -> history.positionOf(cursor).stream())
+                .findFirst()
+                .or(() -> all.stream()
+                        .flatMap(history -> history.lastKnownPositionOf(cursor))
+                        .findFirst());
     }
 
     synchronized void remove(String node) {

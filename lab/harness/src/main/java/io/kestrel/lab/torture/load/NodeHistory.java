@@ -11,14 +11,17 @@ import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeHistory {
     private static final Duration AGE_OF_A_STATUS = Duration.ofSeconds(1);
 
+    /** More than a log grows between two statuses, and less than a cursor jumps between two forks. */
+    private static final long MOST_GROWTH = 500_000;
+
+    private final Map<Optional<UUID>, NodeStatus> lastReady = new ConcurrentHashMap<>();
     private final NodeHandle node;
     private final Consumer<String> onFalseAnswer;
     private final AtomicBoolean asking = new AtomicBoolean();
@@ -77,7 +84,9 @@ final class NodeHistory {
 
     CompletableFuture<NodeStatus> refresh() {
         return node.status(Calls.TIMEOUT).thenApply(status -> {
-            if (status.ready()) name = nameOf(status);
+            if (!status.ready()) return status;
+            lastReady.put(Optional.ofNullable(status.history()), status);
+            name = nameOf(status);
             return status;
         });
     }
@@ -93,6 +102,16 @@ final class NodeHistory {
             return found.get().isPresent();
         });
         return found.get();
+    }
+
+    /** By the histories that the node has shown. The last answers before all nodes die are those that the run most needs to check. */
+    Stream<Position> lastKnownPositionOf(long cursor) {
+        return lastReady.values().stream()
+                .flatMap(
+                        status -> Cursors.of(status)
+                                .find(cursor)
+                                .filter(at -> at.value() <= status.head().value() + MOST_GROWTH)
+                                .stream());
     }
 
     private static @Nullable UUID nameOf(NodeStatus status) {
