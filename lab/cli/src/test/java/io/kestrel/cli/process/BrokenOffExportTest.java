@@ -71,6 +71,33 @@ class BrokenOffExportTest extends RealProcessTest {
         importing(lines.subList(2, lines.size())).succeeded();
     }
 
+    @Test
+    void alsoIfTheRunBeforeEndedOnAWholeExport() throws IOException {
+        List<String> lines = aHistory();
+        String end = lines.get(1).replace("\"more\":true", "\"moreEvents\":false");
+        importing(List.of(lines.getFirst(), end)).succeeded();
+
+        assertThat(importing(lines.subList(4, lines.size()))
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("after position 2. A line is missing");
+        importing(lines.subList(2, lines.size())).succeeded();
+    }
+
+    @Test
+    void orIfItWasTheFirst() throws IOException {
+        start(1);
+        client().admin().setRule(Rule.onPrefix("one-a-seat", "seat:", 1, "SeatSold"));
+        committed(client().append(sale("A1", "ada")));
+        List<String> lines = export();
+
+        assertThat(importing(List.of(lines.getLast()))
+                        .endedWith(ExitCode.INVALID)
+                        .err())
+                .contains("after position 0. A line is missing");
+        assertThat(importing(lines).succeeded().err()).contains("Rules in force: 1.");
+    }
+
     /** What is left is a whole source, as another store's exporter would write it. */
     @Test
     void oneOfThePreviousRelease() throws IOException {

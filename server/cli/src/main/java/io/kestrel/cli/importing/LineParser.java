@@ -156,18 +156,17 @@ final class LineParser {
     private SourceLine sourceLine(JsonParser json) throws IOException {
         var envelope = new Envelope();
         Event event = event(json, envelope, List.of());
+        long recordsBefore = 0;
         if (envelope.record != null) {
             if (envelope.eventField == null) return envelope.record.toLine(envelope.next, envelope.joined);
-            throw malformed(
-                    envelope.record.firstField(),
-                    "is not a known field of an event, which has " + envelope.eventField
-                            + "; leave it out, or give it a line of its own");
+            recordsBefore = envelope.record.recordsBeforeAnEventWith(envelope.eventField);
         }
         if (envelope.timestamp == null) throw malformed("timestamp", "is missing; " + Times.HINT);
         var source = SourceEvent.of(
                 envelope.position, millisOf(envelope.timestamp), envelope.key, envelope.appendSize, event);
         if (!envelope.writer.isEmpty()) source = source.writtenBy(envelope.writer);
-        if (envelope.next != Next.UNSAID || envelope.joined) source = source.withMarks(envelope.next, envelope.joined);
+        if (envelope.next != Next.UNSAID || envelope.joined || recordsBefore > 0)
+            source = source.withMarks(recordsBefore, envelope.next, envelope.joined);
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 

@@ -66,8 +66,14 @@ final class RecordFields {
                 });
     }
 
-    String firstField() {
-        return values.firstField();
+    /** For a line that turns out to be an event. Returns how many records lie just before it, or 0 if it does not say. */
+    long recordsBeforeAnEventWith(String eventField) {
+        long number = values.takeIfGiven("number").orElse(1);
+        if (values.isEmpty()) return number - 1;
+        throw malformed(
+                values.firstField(),
+                "is not a known field of an event, which has " + eventField
+                        + "; leave it out, or give it a line of its own");
     }
 
     SourceLine toLine(SourceLine.Next next, boolean joined) {

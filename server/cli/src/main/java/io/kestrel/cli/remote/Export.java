@@ -9,6 +9,7 @@ import io.kestrel.client.KestrelClient;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Cursors;
 import io.kestrel.model.NodeStatus;
@@ -54,6 +55,7 @@ record Export(
         long after;
         Cursors cursors;
         BatchSource source;
+        boolean numbersEvents;
         try (KestrelClient client = connection.open(named.given)) {
             // The batches are fetched past the client, so this read has it judge the number.
             Position given = named.position(client, afterAsGiven);
@@ -62,6 +64,8 @@ record Export(
                     .value();
             NodeStatus status = client.status();
             cursors = Cursors.of(status);
+            numbersEvents = status.details().get("entryFormat") instanceof Number format
+                    && format.intValue() >= EntryFormat.ELAPSED_TIME;
             after = (named.given == null
                             ? cursors.positionOf("after", afterAsGiven)
                             : cursors.positionOfNamed("after", afterAsGiven))
@@ -71,14 +75,13 @@ record Export(
                     connection, BatchSource.addressesOf(connection, status), history, connection.timeoutOr(TIMEOUT));
         }
         try (source) {
-            if (after <= head) head = printThrough(after, head, source);
+            if (after <= head) head = printThrough(after, head, source, new HistoryLines(after, numbersEvents, output));
         }
         output.note("head " + EventFormat.place(head, cursors.cursorOf(Position.of(head))));
     }
 
     /** Returns the last position. */
-    private long printThrough(long after, long head, BatchSource source) {
-        var lines = new HistoryLines(after, output);
+    private long printThrough(long after, long head, BatchSource source, HistoryLines lines) {
         ChainHead end = fetchThrough(after, head, source, lines);
         if (untilHash != null && !isAsked(end))
             throw new CommandFailure(

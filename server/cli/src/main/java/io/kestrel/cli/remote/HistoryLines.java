@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryLines {
     private static final int CHARS_AT_ONCE = 256 << 10;
 
-    /** @param number 0 for none */
+    /** @param number which line since the last event it is, or 0 if it does not say */
     private record Line(ObjectNode json, long number, boolean joined) {
         ObjectNode followedBy(Next next) {
             if (next != Next.RECORD) json.put("moreEvents", next == Next.EVENT);
@@ -40,6 +40,7 @@ final class HistoryLines {
     }
 
     private final long after;
+    private final boolean numbersEvents;
     private final Output output;
     private final StringBuilder lines = new StringBuilder();
     private @Nullable Line last;
@@ -55,14 +56,17 @@ final class HistoryLines {
     private long events;
     private long records;
 
-    HistoryLines(long after, Output output) {
+    /** @param numbersEvents whether an event that follows records says so, which no import before entry format 6 reads */
+    HistoryLines(long after, boolean numbersEvents, Output output) {
         this.after = after;
+        this.numbersEvents = numbersEvents;
         this.output = output;
     }
 
     void add(Batch batch) {
         if (!reached.accepts(batch)) canNumber = false;
         reached = batch.head();
+        long firstNumber = numbersEvents && canNumber && recordsSinceEvent > 0 ? recordsSinceEvent + 1 : 0;
         if (batch.eventCount() > 0) {
             canNumber = true;
             recordsSinceEvent = 0;
@@ -70,7 +74,7 @@ final class HistoryLines {
         if (batch.lastPosition() < after) return;
         if (batch.eventCount() > 0)
             batch.forEachControlRecord(record -> boundRecordsLeft += isBoundToAnEvent(record) ? 1 : 0);
-        addEvents(batch);
+        addEvents(batch, firstNumber);
         batch.forEachControlRecord(this::addRecord);
     }
 
@@ -103,7 +107,7 @@ final class HistoryLines {
         return records;
     }
 
-    private void addEvents(Batch batch) {
+    private void addEvents(Batch batch, long firstNumber) {
         Map<Long, AppendKey> keys = AppendKey.allIn(batch).stream()
                 .collect(Collectors.toMap(AppendKey::firstPosition, Function.identity()));
         Map<Long, FollowUp> followUps = new HashMap<>();
@@ -121,7 +125,7 @@ final class HistoryLines {
                     followUps.get(position) instanceof FollowUp followUp
                             ? FollowUpFormat.addedTo(json, followUp)
                             : json,
-                    0,
+                    position == batch.firstPosition() ? firstNumber : 0,
                     boundRecordsLeft > 0);
             events++;
         }

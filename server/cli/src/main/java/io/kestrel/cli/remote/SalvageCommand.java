@@ -95,7 +95,7 @@ public final class SalvageCommand implements Callable<Integer> {
     }
 
     private void printAll() throws IOException {
-        var lines = new HistoryLines(after, output);
+        var lines = new HistoryLines(after, false, output);
         boolean isFolder = Files.isDirectory(path);
         Consumer<Batch> print = batch -> {
             if (last != null || isFolder) noteAGapBefore(batch);

@@ -258,6 +258,7 @@ public final class Importer implements AutoCloseable {
     private void addEvent(SourceEvent event, LongSupplier usedInIndex) {
         if (!begun) beginAfter(settings.after().orElse(Math.max(0, event.position() - 1)));
         if (lacksARecord()) throw malformed("line", "is an event, but " + describeLackingRecord());
+        if (event.recordsBefore() > 0) records().requireAtLeast(event.recordsBefore());
         takeUndatedRules();
         sawAnEvent = true;
         long millis = place(event);

@@ -54,11 +54,7 @@ final class RecordsAfterEvent {
     boolean pass(SourceRecord line) {
         long hash = hashOf(line.content());
         long before = line.number().orElseGet(() -> 1L + (passed == 0 ? firstWith(hash) : passed)) - 1;
-        if (before > count)
-            throw malformed(
-                    "number",
-                    "is %d, but %d comes next after position %d. A line is missing"
-                            .formatted(before + 1, count + 1, position));
+        requireAtLeast(before);
         passed = (int) before;
         if (passed == count) return false;
         if (hashes[passed++] == hash) return true;
@@ -66,6 +62,15 @@ final class RecordsAfterEvent {
                 "record",
                 "differs from number %d of those that were imported after position %d. If the history has changed, import it into an empty folder"
                         .formatted(passed, position));
+    }
+
+    /** @param before how many a line says that it follows */
+    void requireAtLeast(long before) {
+        if (before <= count) return;
+        throw malformed(
+                "number",
+                "is %d, but %d comes next after position %d. A line is missing"
+                        .formatted(before + 1, count + 1, position));
     }
 
     void add(ControlRecord record) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param key only the first event of an append has it
  * @param appendSize how many events that append has; 1 if there is no key
  * @param limitBytes what it counts towards {@link Limits#APPEND_BYTES}
+ * @param recordsBefore how many lie between the previous event and this one, or 0 if the source does not say
  * @param joined whether the next line committed together with it
  */
 public record SourceEvent(
@@ -28,6 +29,7 @@ public record SourceEvent(
         int appendSize,
         int limitBytes,
         EncodedEvent encoded,
+        long recordsBefore,
         Next next,
         boolean joined)
         implements SourceLine {
@@ -52,6 +54,7 @@ public record SourceEvent(
                 size,
                 Limits.sizeOf(event),
                 EncodedEvent.of(event, key, size),
+                0,
                 Next.UNSAID,
                 false);
     }
@@ -61,11 +64,20 @@ public record SourceEvent(
             throw malformed(
                     "writer", "must be a token's name: up to 63 letters, digits, dots, dashes, underscores and @");
         return new SourceEvent(
-                position, timestampMillis, key, appendSize, limitBytes, encoded.writtenBy(writer), next, joined);
+                position,
+                timestampMillis,
+                key,
+                appendSize,
+                limitBytes,
+                encoded.writtenBy(writer),
+                recordsBefore,
+                next,
+                joined);
     }
 
-    public SourceEvent withMarks(Next next, boolean joined) {
-        return new SourceEvent(position, timestampMillis, key, appendSize, limitBytes, encoded, next, joined);
+    public SourceEvent withMarks(long recordsBefore, Next next, boolean joined) {
+        return new SourceEvent(
+                position, timestampMillis, key, appendSize, limitBytes, encoded, recordsBefore, next, joined);
     }
 
     /** For the last event of an append. */
@@ -80,6 +92,7 @@ public record SourceEvent(
                 appendSize,
                 bytes,
                 encoded.followedBy(FollowUpMessage.encode(followUp)),
+                recordsBefore,
                 next,
                 joined);
     }
