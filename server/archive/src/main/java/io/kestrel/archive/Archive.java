@@ -5,6 +5,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.compress.ByteSource;
 import io.kestrel.log.compress.DamagedBlockException;
+import io.kestrel.model.HistoryIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class Archive {
     private final List<ArchivedHistories.Entry> lineages;
     private final ArchiveObjects objects;
     private final ArchivedLog log;
+    private volatile boolean hasPutTheWitness;
 
     private Archive(ArchiveObjects objects, Kind kind, UUID first, List<ArchivedHistories.Entry> lineages) {
         this.objects = objects;
@@ -211,12 +213,29 @@ public final class Archive {
         return !lineages.isEmpty() || log.neededFormat() >= EntryFormat.EXTENDED_RECORDS;
     }
 
-    /** @throws ArchiveException if {@link #lineage} cannot be read, or may have been lost */
+    /** Whether this is a copy without {@code histories/} and without their marks. It may not even be of {@link #history}. */
+    public boolean hasLostItsHistories() throws IOException {
+        if (!lineages.isEmpty()) return false;
+        return HistoryIds.hasParent(first)
+                || (log.neededFormat() >= EntryFormat.ELAPSED_TIME
+                        && !historiesIn(objects).hasItsWitness());
+    }
+
+    /** See {@link ArchivedLog#markFormat}. It comes after {@link #carriedOnBy}. */
+    public void markFormat(int format) throws IOException {
+        if (format >= EntryFormat.ELAPSED_TIME && !hasPutTheWitness) {
+            historiesIn(objects).putItsWitness();
+            hasPutTheWitness = true;
+        }
+        log.markFormat(format);
+    }
+
+    /** @throws ArchiveException if {@link #lineage} cannot be read, or has been lost */
     public void checkLineage() throws IOException {
-        if (!namesItsAncestors()) {
+        if (hasLostItsHistories()) {
             throw new ArchiveException(
-                    "The events are sound, but it has no histories/, and is too old to show whether it ever had. So a restored cluster would "
-                            + "have another id, and no reader would carry on. If the cluster still runs, let it write here once more.");
+                    "The events are sound, but it lacks ends/-histories/ and any histories/, so a restored cluster would have another id. "
+                            + "Copy all of it again, restart a voter, or run the backup again.");
         }
         if (!hasDamagedLineage()) return;
         throw new ArchiveException(

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 record ArchivedHistories(ArchiveObjects objects, ArchiveObjects marks) {
     private static final int MOST_LINEAGE_BYTES = 1 << 20;
+
+    /** Among the marks, even if there are no others, so that a copy which lacks them all is noticed too. */
+    private static final String WITNESS = CheckedName.of("-listed");
 
     /** @param ancestors how many it has, which orders the histories of one line */
     record Entry(long ancestors, UUID history) {
@@ -34,7 +38,7 @@ record ArchivedHistories(ArchiveObjects objects, ArchiveObjects marks) {
 
     /** The latest last. */
     List<Entry> list() throws IOException {
-        return Stream.concat(marks.list(Entry::parse).stream(), objects.list(Entry::parse).stream())
+        return Stream.concat(marked().stream(), objects.list(Entry::parse).stream())
                 .distinct()
                 .sorted(Comparator.comparing(Entry::name))
                 .toList();
@@ -46,7 +50,26 @@ record ArchivedHistories(ArchiveObjects objects, ArchiveObjects marks) {
     }
 
     void mark(Entry entry) throws IOException {
-        if (!marks.list(Entry::parse).contains(entry)) marks.put(entry.name(), ByteSource.of(new byte[0]), 0);
+        if (!marked().contains(entry)) marks.put(entry.name(), ByteSource.of(new byte[0]), 0);
+    }
+
+    boolean hasItsWitness() throws IOException {
+        return namesOfMarks().contains(WITNESS);
+    }
+
+    void putItsWitness() throws IOException {
+        if (!hasItsWitness()) marks.put(WITNESS, ByteSource.of(new byte[0]), 0);
+    }
+
+    private List<Entry> marked() throws IOException {
+        return namesOfMarks().stream()
+                .map(Entry::parse)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private List<String> namesOfMarks() throws IOException {
+        return marks.list(name -> name.equals(WITNESS) || Entry.parse(name) != null ? name : null);
     }
 
     byte[] lineageOf(Entry entry) throws IOException {

@@ -155,7 +155,7 @@ public final class ArchivedLog {
     }
 
     /** Keeps releases that cannot read this format from taking the entries for their own. It must come before any such entry. */
-    public void markFormat(int format) throws IOException {
+    void markFormat(int format) throws IOException {
         if (format <= markedFormat) return;
         if (!needsFormat(format)) ends.put(nameOfFormat(format), ByteSource.of(new byte[0]), 0);
         markedFormat = format;

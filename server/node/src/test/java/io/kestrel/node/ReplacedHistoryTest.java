@@ -46,6 +46,7 @@ class ReplacedHistoryTest {
     @TempDir
     Path root;
 
+    private Duration interval = Duration.ofMillis(200);
     private Path place;
     private WholeNodes nodes;
 
@@ -56,7 +57,7 @@ class ReplacedHistoryTest {
                 root,
                 config -> config.withArchive(new ArchiveOptions(
                         new ArchiveLocation.Folder(places.getOrDefault(config.id(), place)),
-                        Duration.ofMillis(200),
+                        interval,
                         Duration.ofHours(1))));
         nodes.found();
         nodes.sellThrough("n1", "seat:1");
@@ -97,6 +98,23 @@ class ReplacedHistoryTest {
 
         VOTERS.forEach(nodes::start);
 
+        awaitThatAllStop();
+    }
+
+    /** No look at the archive is due, as if that were slow. To the voters, a minute passes between two instructions. */
+    @Test
+    void thoseThatStoodStillSellNothingBeforeTheyHaveAsked() throws IOException {
+        interval = Duration.ofHours(1);
+        VOTERS.forEach(nodes::stop);
+        VOTERS.forEach(nodes::start);
+        VOTERS.forEach(id -> nodes.sellThrough(id, "seat:" + id));
+        nodes.letPass(Duration.ofMinutes(1));
+        VOTERS.forEach(id -> nodes.sellThrough(id, "seat:later-" + id));
+        mark(place);
+
+        nodes.letPass(Duration.ofMinutes(1));
+
+        VOTERS.forEach(this::assertThatItSellsNothing);
         awaitThatAllStop();
     }
 
@@ -150,14 +168,18 @@ class ReplacedHistoryTest {
         await(() -> VOTERS.stream().allMatch(id -> waitingFor(id).contains("has replaced this cluster")));
         for (String id : VOTERS) {
             assertThat(nodes.status(id).ready()).isFalse();
-            Group sale = Group.of(Append.of(Event.of("Sold", "seat:again")));
-            assertThat(nodes.node(id)
-                            .store()
-                            .append(sale, Caller.within(1, Duration.ofMillis(200)))
-                            .join()
-                            .getFirst())
-                    .isNotInstanceOf(AppendResult.Committed.class);
+            assertThatItSellsNothing(id);
         }
+    }
+
+    private void assertThatItSellsNothing(String id) {
+        Group sale = Group.of(Append.of(Event.of("Sold", "seat:again")));
+        assertThat(nodes.node(id)
+                        .store()
+                        .append(sale, Caller.within(1, Duration.ofMillis(200)))
+                        .join()
+                        .getFirst())
+                .isNotInstanceOf(AppendResult.Committed.class);
     }
 
     private void reboot(String id) {

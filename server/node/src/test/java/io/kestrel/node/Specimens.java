@@ -122,7 +122,7 @@ final class Specimens {
                         .write(note.putLong(0).put(records).array());
             }
             case LOST -> new DataLossMarker(log).write(7);
-            case FOLLOWED_AT -> new FollowedAt(workshop).write(Instant.EPOCH);
+            case FOLLOWED_AT -> new FollowedAt(workshop).write(Instant.EPOCH, 1);
             case SCRUB_PLACE ->
                 Files.write(
                         workshop.resolve("scrub-place"),

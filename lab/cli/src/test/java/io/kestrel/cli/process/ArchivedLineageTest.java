@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The list of a history's ancestors, on which a restored cluster's id depends. */
 class ArchivedLineageTest extends ArchiveFixture {
@@ -82,18 +84,42 @@ class ArchivedLineageTest extends ArchiveFixture {
         check(backup).succeeded();
     }
 
+    /** A vouch leaves the name of the first history on the backup, and that has no parent. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatLacksItsMarksToo(boolean isAFirstHistory) throws IOException {
+        if (isAFirstHistory) start(1);
+        else startASecondHistory();
+        committed(client().append(sale("A2", "ada")));
+        Path backup = dir.resolve("backup");
+        kestrel("backup", backup.toString()).succeeded();
+        for (Path folder : filesIn(backup, "histories")) {
+            if (Files.isDirectory(folder)) Folders.delete(folder);
+        }
+
+        assertThat(check(backup).endedWith(ExitCode.FAILED).err()).contains("histories/");
+        String target = dir.resolve("third").toString();
+        assertThat(CommandRun.of("restore", backup.toString(), "--data", target, "--parent-dead", "--keep-rules")
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("another id");
+
+        kestrel("backup", backup.toString()).succeeded();
+        check(backup).succeeded();
+    }
+
     /** Without its marks, a backup is as d09e3105 wrote it. */
     @Test
     void oneThatIsTooOldToShowThatSharesNothingWithItsRestore() throws IOException {
-        startASecondHistory();
+        start(1);
+        committed(client().append(sale("A1", "ada")));
         Path backup = dir.resolve("backup");
         kestrel("backup", backup.toString()).succeeded();
-        Folders.delete(filesIn(backup, "/histories").getFirst());
         Folders.delete(filesIn(backup, "/ends/-histories").getFirst());
         for (Path mark : filesIn(backup, "-entry-format-")) Files.delete(mark);
         cluster.killAll();
 
-        assertThat(check(backup).endedWith(ExitCode.FAILED).err()).contains("events are sound", "no histories/");
+        assertThat(check(backup).succeeded().err()).contains("does not say which histories came before");
         restore(backup.toString(), "third", "--nodes", "1", "--parent-dead", "--keep-rules");
 
         start(ClusterOptions.in(dir.resolve("third")).light());
@@ -119,7 +145,7 @@ class ArchivedLineageTest extends ArchiveFixture {
                 LocalCluster.prepare(ClusterOptions.in(dir.resolve("third")).light()));
         Path odd = cluster.node("n3").dataDir();
         Folders.delete(odd);
-        CommandRun.of("restore", backup.toString(), "--data", odd.toString()).succeeded();
+        CommandRun.of("restore", backup.toString(), "--data", odd.toString()).endedWith(ExitCode.FAILED);
         cluster.nodes().forEach(LocalNode::start);
         cluster.nodes().forEach(node -> node.await("listening", _ -> true));
 

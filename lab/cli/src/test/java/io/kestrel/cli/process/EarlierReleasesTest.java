@@ -176,12 +176,35 @@ class EarlierReleasesTest extends RealProcessTest {
     void itsBackupRestores(String release, String copy, int sales) throws IOException {
         Path restored = dir.resolve("restored");
         String backup = unpack(release).resolve(copy).toString();
+        CommandRun.of("backup", backup, "--check").succeeded();
         CommandRun.of("restore", backup, "--dir", restored.toString(), "--nodes", "1", "--base-port", "0")
                 .succeeded();
 
         start(ClusterOptions.in(restored).light());
 
         assertHoldsAllOf(release, sales);
+    }
+
+    /** Each of these numbers may have named an event that the copy lacks, or one of a history before its own. */
+    @ParameterizedTest
+    @CsvSource({"4f49d9d, true", "4f49d9d, false", "d09e3105, true"})
+    void noOldNumberPassesAfterARestoreThatCannotProveItsAncestry(String release, boolean keepsItsManifest)
+            throws IOException {
+        Path backup = unpack(release).resolve("backup");
+        if (!keepsItsManifest) Files.delete(backup.resolve("manifest"));
+        Path restored = dir.resolve("restored");
+        CommandRun.of("restore %s --dir %s --nodes 3 --base-port 0 --through 100 --parent-dead --keep-rules"
+                        .formatted(backup, restored)
+                        .split(" "))
+                .succeeded();
+        start(ClusterOptions.in(restored).light());
+        long cursor = committed(client().append(sale("new", "bo"))).last().cursor();
+
+        for (String old : List.of("1", "100", "101"))
+            kestrel("append", "SeatSold", "--unless", "tag=seat:new", "--after", old)
+                    .endedWith(ExitCode.INVALID);
+        kestrel("append", "SeatSold", "--unless", "tag=seat:new", "--after", Long.toString(cursor))
+                .succeeded();
     }
 
     @Test

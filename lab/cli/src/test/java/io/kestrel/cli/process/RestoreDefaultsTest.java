@@ -9,6 +9,7 @@ import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.folder.FormatFile;
+import io.kestrel.lab.bucket.FaultyBucket;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,18 +142,43 @@ class RestoreDefaultsTest extends PromotionFixture {
         await("the mark", () -> !filesIn(archiveFolder(), "/ends/-replaced/").isEmpty());
     }
 
+    /** The restore reads the archive through a second, distant server, which is held up while the cluster sells. */
+    @Test
+    void anArchiveThatGrowsDuringItsRestoreIsNotReplaced() throws IOException {
+        start(archivingTo(faultyBucket().location(), options(1)));
+        committed(client().append(sale("A1", "ada")));
+        await("the archive", () -> archiveAt(cluster.leader(), "position").equals("1"));
+        FaultyBucket distant = faultyBucket();
+        distant.moveAway(Duration.ofMillis(200));
+        Path target = dir.resolve("restored");
+        var restore = CompletableFuture.supplyAsync(
+                () -> CommandRun.of("restore %s --dir %s --nodes 5 --base-port 0 --parent-dead --keep-rules"
+                        .formatted(distant.location(), target)
+                        .split(" ")),
+                Thread.ofPlatform()::start);
+        await("it to begin", () -> Files.exists(target.resolve("n1/log")));
+        distant.moveAway(Duration.ofSeconds(3));
+        committed(client().append(sale("A2", "ada")));
+        await("the archive", () -> archiveAt(cluster.leader(), "position").equals("2"));
+        distant.moveAway(Duration.ZERO);
+
+        assertThat(restore.join().endedWith(ExitCode.FAILED).err()).contains("the old cluster still runs");
+        assertThat(target.resolve("n1/log")).doesNotExist();
+        assertThat(distant.keysEverPut()).isEmpty();
+    }
+
     /** It may have missed a restore, of which no archive need know. */
     @Test
     void norIsOneThatFellSilentBeforeTheLossPromotedUnasked() throws IOException {
         start(archivingTo(archiveFolder().toString(), options(1).replicas(1)));
         committed(client().append(sale("A1", "ada")));
         LocalNode replica = cluster.node("r2");
-        await("it to note that it follows", () -> new FollowedAt(replica.dataDir()).read() != null);
+        await("it to note that it follows", () -> Files.exists(replica.dataDir().resolve("followed-at")));
         loseTheRegion();
         for (String copy : List.of("idle", "silent")) Folders.copy(replica.dataDir(), dir.resolve(copy));
         Path silent = dir.resolve("silent");
         Instant loss = Instant.now().plus(Duration.ofMinutes(2));
-        new FollowedAt(dir.resolve("idle")).write(loss.minusSeconds(50));
+        new FollowedAt(dir.resolve("idle")).write(loss.minusSeconds(50), 1);
 
         assertThat(promoteWithOnly(silent, STOPPED, "--no-rules")
                         .endedWith(ExitCode.INVALID)
@@ -166,6 +193,31 @@ class RestoreDefaultsTest extends PromotionFixture {
 
         promote(silent, STOPPED, "--lost-at", loss.toString(), "--revive").succeeded();
         promote(dir.resolve("idle"), STOPPED, "--lost-at", loss.toString()).succeeded();
+    }
+
+    @Test
+    void norOneThatHasLostWhatItHadThen() throws IOException {
+        start(options(1).replicas(1));
+        LocalNode replica = cluster.node("r2");
+        stopCurrent(replica);
+        Path log = replica.dataDir().resolve("log");
+        Folders.copy(log, dir.resolve("short"));
+        committed(client().append(sale("A1", "ada")));
+        Files.deleteIfExists(replica.dataDir().resolve("followed-at"));
+        replica.start();
+        await("it to note that it follows", () -> Files.exists(replica.dataDir().resolve("followed-at")));
+        cluster.killAll();
+        Folders.delete(log);
+        Folders.copy(dir.resolve("short"), log);
+
+        assertThat(promote(
+                                replica.dataDir(),
+                                STOPPED,
+                                "--lost-at",
+                                Instant.now().toString())
+                        .endedWith(ExitCode.FAILED)
+                        .err())
+                .contains("--revive");
     }
 
     @Test

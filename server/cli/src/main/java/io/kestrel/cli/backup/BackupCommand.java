@@ -109,6 +109,7 @@ public final class BackupCommand implements Runnable {
         job.begin("checking", manifest.saved().position());
         BackupReader.readAll(folder, manifest, job::passed);
         report(manifest.history(), manifest.saved(), 0, true);
+        noteTheUnknownAncestry();
     }
 
     private void checkOnly(Archive archive) throws IOException {
@@ -118,6 +119,14 @@ public final class BackupCommand implements Runnable {
         job.again("checking the newest index checkpoint");
         archive.indexes().checkNewest();
         report(archive.history(), head, 0, true);
+        if (!archive.namesItsAncestors()) noteTheUnknownAncestry();
+    }
+
+    /** No fault, since that is how earlier releases wrote a sound backup. */
+    private void noteTheUnknownAncestry() {
+        output.note(place
+                + " does not say which histories came before its own. So a restored cluster would have another id, and no reader "
+                + "or stored position would carry on. If the cluster still runs, back it up again.");
     }
 
     private void backUp(ObjectStore store) throws IOException {
@@ -145,7 +154,7 @@ public final class BackupCommand implements Runnable {
             appender = new BatchAppender(archive.log(), earlier, SEGMENT_BYTES);
             // First, since the cluster's id depends on it, and even an unfinished backup can be restored.
             if (lineage != null) store(lineage, archive);
-            archive.log().markFormat(format);
+            archive.markFormat(format);
             fetch(source, appender, target);
         }
         if (format < EntryFormat.NEWEST) markAnyLaterFormat(archive);
@@ -162,7 +171,7 @@ public final class BackupCommand implements Runnable {
     /** An upgrade may have ended while the batches were fetched. */
     private void markAnyLaterFormat(Archive archive) throws IOException {
         try (KestrelClient client = connection.open()) {
-            archive.log().markFormat(formatIn(client.status()));
+            archive.markFormat(formatIn(client.status()));
         } catch (UnavailableException _) {
             output.note(
                     "The cluster no longer says which entry format it writes, so restore this with this release or a later one.");

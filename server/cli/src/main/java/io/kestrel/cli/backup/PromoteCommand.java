@@ -161,11 +161,11 @@ public final class PromoteCommand implements Runnable {
 
     /** A replica that was down or cut off cannot know what it has missed, even a restore. The operator knows when the cluster ended. */
     private void requireNewsSince(Instant limit, ChainHead own, ChainHead archived) {
-        Instant followed = new FollowedAt(data).read();
+        Instant followed = new FollowedAt(data).readFor(own.position());
         if (followed != null && !followed.isBefore(limit)) return;
         if (Math.max(own.timestampMillis(), archived.timestampMillis()) >= limit.toEpochMilli()) return;
         String silence = followed == null
-                ? "does not say when it last followed its cluster"
+                ? "does not say when it last followed its cluster, or has lost events since"
                 : "last followed its cluster at " + followed.truncatedTo(ChronoUnit.SECONDS);
         throw new CommandFailure(
                 ExitCode.FAILED,
@@ -184,8 +184,11 @@ public final class PromoteCommand implements Runnable {
     }
 
     private static Archive archiveIn(ObjectStore store) throws IOException {
-        if (Archive.ofAnyHistory(Archive.Kind.CLUSTER, store, RestoreCommand.TIMEOUT) instanceof Archive found)
-            return found;
+        if (Archive.ofAnyHistory(Archive.Kind.CLUSTER, store, RestoreCommand.TIMEOUT) instanceof Archive found) {
+            if (!found.hasLostItsHistories()) return found;
+            throw new ArchiveException(
+                    "It lacks ends/-histories/, so its last events may be of another history. Use a whole copy, or 'kestrel restore'.");
+        }
         throw new ArchiveException(
                 "No cluster keeps its archive there, and a copy by 'kestrel backup' cannot continue a replica's log. Correct --archive, or leave it out.");
     }

@@ -119,8 +119,8 @@ public final class RestoreCommand implements Runnable {
     /** Otherwise a position that a reader or a program holds may be of a history that nothing here names. */
     private boolean knowsAncestry;
 
-    /** Null if the place does not say. */
-    private @Nullable UUID parent;
+    /** All zeros if the place does not say. The new history is a fork all the same, or the numbers of lost events would pass in it. */
+    private UUID parent = new UUID(0, 0);
 
     private @Nullable Lineage parentsLineage;
 
@@ -196,6 +196,7 @@ public final class RestoreCommand implements Runnable {
         if (point() instanceof RestorePoint.All) archive.requireFinished();
         parent = archive.history();
         parentsLineage = lineageIn(archive);
+        long lastIndex = archive.log().end().index();
         job.begin(
                 "listing",
                 Objects.requireNonNullElse(
@@ -206,15 +207,26 @@ public final class RestoreCommand implements Runnable {
             // Afterwards, since the format may move meanwhile. No node starts on the folder before it is finished.
             FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(archive.log().neededFormat());
             job.again("fetching and checking the index of " + folder);
-            return index.installIn(folder);
+            long indexed = index.installIn(folder);
+            if (parentDead && archive.log().end().index() > lastIndex) throw parentLives();
+            return indexed;
         };
+    }
+
+    private CommandFailure parentLives() {
+        return new CommandFailure(
+                ExitCode.FAILED,
+                place
+                        + " has grown meanwhile, so the old cluster still runs, and its latest sales would be lost. Nothing was changed. "
+                        + "Stop every old node, and run this again. For a drill, leave out --parent-dead.");
     }
 
     /** The events matter more than who may follow them, so damage here does not stop a restore. */
     private @Nullable Lineage lineageIn(Archive archive) throws IOException {
         try {
             Lineage lineage = archive.lineage() instanceof byte[] stored ? Lineage.parse(stored) : null;
-            knowsAncestry = archive.namesItsAncestors();
+            hasDamagedLineage = archive.hasLostItsHistories();
+            knowsAncestry = !hasDamagedLineage && archive.namesItsAncestors();
             return lineage;
         } catch (DamagedBlockException _) {
             hasDamagedLineage = true;
@@ -226,7 +238,7 @@ public final class RestoreCommand implements Runnable {
         if (until != null)
             throw CommandFailure.invalid(backup + " is a backup in an earlier format, which takes only --through.");
         BackupManifest manifest = through == null ? BackupReader.requireFinished(backup) : null;
-        parent = manifest == null ? null : manifest.history();
+        BackupReader.historyOf(backup).ifPresent(history -> parent = history);
         job.begin(
                 "checking",
                 manifest == null
@@ -281,7 +293,6 @@ public final class RestoreCommand implements Runnable {
     }
 
     private ChainHead finish(BackupRestorer restorer) {
-        if (parent == null) return restorer.finish();
         return knowsAncestry
                 ? restorer.finish(parent, parentsLineage, parentDead)
                 : restorer.finishSharingNothingWith(parent);

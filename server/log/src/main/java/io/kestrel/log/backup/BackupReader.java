@@ -3,6 +3,8 @@ package io.kestrel.log.backup;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,6 +24,15 @@ public final class BackupReader {
         throw new BackupException(("The backup in %s is unfinished: a run was interrupted, or is still going. %s. "
                         + "Take what has been saved with 'kestrel restore --through %d'.")
                 .formatted(folder, earlier, manifest.saved().position()));
+    }
+
+    /** Also of an unfinished one. Empty if its manifest is missing or damaged. */
+    public static Optional<UUID> historyOf(Path folder) {
+        try {
+            return BackupManifest.readFrom(folder).map(BackupManifest::history);
+        } catch (BackupException _) {
+            return Optional.empty();
+        }
     }
 
     /** Reads all that {@code manifest} promises. The last batch is vouched for only once this returns. */

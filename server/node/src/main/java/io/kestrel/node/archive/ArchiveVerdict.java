@@ -12,6 +12,7 @@ public final class ArchiveVerdict {
     final FirstLook firstLook;
 
     final ReplacedNote replaced;
+    final Standstill standstill;
 
     private final LossNote note;
     private volatile @Nullable ArchiveEnd proof;
@@ -26,13 +27,15 @@ public final class ArchiveVerdict {
         note = new LossNote(config.folder());
         proof = votes && history != null ? note.read(history) : null;
         replaced = new ReplacedNote(config.folder());
+        standstill = new Standstill(config.delayNanos());
         boolean archives = votes && config.archive() != null;
         firstLook = new FirstLook(archives && history != null && !isNew);
         lastListed = archives ? ArchiveReader.START : null;
     }
 
     public boolean allowsServing() {
-        return firstLook.isOver() && proof == null && !isReplaced();
+        // The mark last, since the look that ends a wait may have found it.
+        return firstLook.isOver() && !standstill.holdsBack() && proof == null && !isReplaced();
     }
 
     /** Whether a restore or a promotion has taken this cluster's place. Only an operator undoes that. */

@@ -14,6 +14,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.read.DamagedLogException;
+import io.kestrel.model.NodeStatus;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.state.AppliedBatches;
@@ -52,6 +53,7 @@ public final class Archiver implements AutoCloseable {
     private final BackgroundDeletions deletions;
     private final CheckpointUploader checkpoints;
     private final Loop loop;
+    private final Loop pulse;
     private volatile boolean closed;
 
     /** Null until the archive has been found to be this history's. */
@@ -82,9 +84,12 @@ public final class Archiver implements AutoCloseable {
                 failure -> health.onFailure(ArchiveHealth.Part.DELETIONS, failure));
         checkpoints = new CheckpointUploader(config, options, state, health, () -> archive);
         loop = new Loop("archiver", this::turn, error -> health.onFailure(ArchiveHealth.Part.LOG, error));
+        pulse = new Loop("archive-pulse", this::beat, config.onFatal());
     }
 
     public void start() {
+        guard.standstill().watch(() -> consensus.role() == NodeStatus.Role.LEADER);
+        pulse.start();
         loop.start();
         checkpoints.start();
     }
@@ -98,14 +103,22 @@ public final class Archiver implements AutoCloseable {
         closed = true;
         deletions.close();
         checkpoints.close();
+        pulse.closeWithin(TIME_TO_STOP);
         loop.closeWithin(TIME_TO_STOP);
+    }
+
+    private long beat() {
+        if (guard.standstill().beat() && !guard.isReplaced()) loop.wake();
+        return Standstill.BETWEEN_BEATS.toNanos();
     }
 
     private long turn() {
         long intervalNanos = options.interval().toNanos();
         long startNanos = System.nanoTime();
         if (guard.isReplaced() || !(consensus.history() instanceof UUID history)) return restWhileUnsound();
-        if (!state.readiness().hasSoundLog() || consensus.leader() == null) lookAtTheEnd(history);
+        guard.standstill().askIfDue(() -> lookAtTheEnd(history));
+        boolean isALookDue = System.nanoTime() - nextLookAtTheEndNanos >= 0;
+        if (isALookDue && (!state.readiness().hasSoundLog() || consensus.leader() == null)) lookAtTheEnd(history);
         // Its entries must be the cluster's. But commits count on a voter that lacks its index, so uploads must too.
         if (!state.readiness().hasSoundLog()) return restWhileUnsound();
         try {
@@ -128,7 +141,6 @@ public final class Archiver implements AutoCloseable {
 
     /** An election may wait for this, so it only looks at the end, and does not wait for the node to catch up. */
     private void lookAtTheEnd(UUID history) {
-        if (System.nanoTime() - nextLookAtTheEndNanos < 0) return;
         try {
             if (presence.objectionToTheFolder() instanceof String objection) throw new IOException(objection);
             lookIntoThePlace(history);
@@ -235,8 +247,9 @@ public final class Archiver implements AutoCloseable {
             store.allowANewBeginning();
         } else {
             // Not into an empty place, which would then pass for an archive.
-            archive = succession.withLineage(known);
-            known.log().markFormat(consensus.writableFormat());
+            Archive named = succession.withLineage(known);
+            archive = named;
+            named.markFormat(consensus.writableFormat());
         }
         return new Sighting(reached, new ArchiveEnd(log.lastListed(), marked));
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FirstLook {
     /** An archive that takes longer counts as silent. The first call also loads the library. */
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final long startedNanos = System.nanoTime();
     private volatile boolean over;

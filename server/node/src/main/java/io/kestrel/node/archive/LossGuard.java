@@ -129,6 +129,10 @@ public final class LossGuard implements AutoCloseable {
         return firstLook.isUnderWay() && !verdict.provesALoss();
     }
 
+    Standstill standstill() {
+        return verdict.standstill;
+    }
+
     boolean isReplaced() {
         return verdict.isReplaced();
     }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * @param tree whether it is a read replica, and how many of those it feeds
  * @param archive null if the cluster keeps none
  * @param clock stamps events. Nothing else depends on it.
- * @param delayNanos the monotonic clock that measures the delays of follow-ups
+ * @param delayNanos the monotonic clock that measures the delays of follow-ups, and for how long the process stood still
  * @param onFatal hears of a failure after which this node cannot be trusted, and must stop it at once
  */
 public record NodeConfig(

@@ -1,16 +1,14 @@
 package io.kestrel.node.tree;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,22 +17,28 @@ import org.jspecify.annotations.Nullable;
  */
 public record FollowedAt(Path folder) {
     private static final int FORMAT_VERSION = 1;
+    private static final int BYTES = 2 * Long.BYTES;
 
-    /** Null if it is missing or damaged. */
-    public @Nullable Instant read() {
+    /** Null if it is missing or damaged, or a log that ends at this position has lost some of what it had then. */
+    public @Nullable Instant readFor(long position) {
         try {
-            return file().readIfShaped(_ -> true)
-                    .map(bytes -> Instant.parse(new String(bytes, UTF_8)))
+            return file().readIfShaped(bytes -> bytes.length == BYTES)
+                    .map(ByteBuffer::wrap)
+                    .filter(in -> in.getLong(Long.BYTES) <= position)
+                    .map(in -> Instant.ofEpochMilli(in.getLong(0)))
                     .orElse(null);
-        } catch (DamagedFileException | DateTimeParseException _) {
+        } catch (DamagedFileException _) {
             return null;
         }
     }
 
     /** On a full disk the earlier time stays, which can only have a promotion refused. */
-    public void write(Instant time) {
+    public void write(Instant time, long position) {
         try {
-            file().write(time.toString().getBytes(UTF_8));
+            file().write(ByteBuffer.allocate(BYTES)
+                    .putLong(time.toEpochMilli())
+                    .putLong(position)
+                    .array());
         } catch (UncheckedIOException failure) {
             if (!(failure.getCause() instanceof IOException cause && Disk.isFull(cause))) throw failure;
         }

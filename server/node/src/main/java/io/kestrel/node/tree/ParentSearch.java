@@ -138,7 +138,10 @@ final class ParentSearch implements AutoCloseable {
                 behindArchive = null;
             }
             remember(clusterView, null);
-            file.onFollowing(clusterView.leader(), treePosition.lag());
+            file.onFollowing(
+                    clusterView.leader(),
+                    treePosition.lag(),
+                    treePosition.tip().chain().position());
             if (isFedTooSlowly(parent)) search(everyLead(), JUST_LEFT);
             else improve(parent, clusterView);
             return jittered(REVIEW_MILLIS);

@@ -228,13 +228,13 @@ public final class ReplicaFile {
     }
 
     /** @param lag how long ago this replica last had all that its leader had, or null if it has yet to catch up */
-    synchronized void onFollowing(@Nullable Member leader, @Nullable Duration lag) {
+    synchronized void onFollowing(@Nullable Member leader, @Nullable Duration lag, long position) {
         // For some seconds a voter with no leader can pass for a current parent.
         if (leader == null) return;
         supersededMark().remove();
         if (content == null || lag == null || System.nanoTime() - renewAtNanos < 0) return;
         renewAtNanos = System.nanoTime() + BETWEEN_RENEWALS.toNanos();
-        new FollowedAt(config.folder()).write(config.clock().instant().minus(lag));
+        new FollowedAt(config.folder()).write(config.clock().instant().minus(lag), position);
     }
 
     private synchronized void save(ReplicaRecord next) {

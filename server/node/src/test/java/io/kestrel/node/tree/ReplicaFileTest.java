@@ -34,21 +34,22 @@ class ReplicaFileTest {
         file.supersededMark().set();
         var followed = new FollowedAt(data);
 
-        file.onFollowing(null, Duration.ZERO);
+        file.onFollowing(null, Duration.ZERO, 7);
 
-        assertThat(followed.read()).isNull();
+        assertThat(followed.readFor(7)).isNull();
         assertThat(file.supersededMark().exists()).isTrue();
 
-        file.onFollowing(voter, null);
+        file.onFollowing(voter, null, 7);
 
-        assertThat(followed.read()).as("before it has caught up").isNull();
+        assertThat(followed.readFor(7)).as("before it has caught up").isNull();
         assertThat(file.supersededMark().exists()).isFalse();
 
         Instant before = Instant.now();
-        file.onFollowing(voter, Duration.ofHours(1));
+        file.onFollowing(voter, Duration.ofHours(1), 7);
 
-        assertThat(followed.read())
+        assertThat(followed.readFor(7))
                 .isBetween(before.minusSeconds(3601), Instant.now().minusSeconds(3599));
+        assertThat(followed.readFor(6)).isNull();
     }
 
     @Test
