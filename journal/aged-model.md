@@ -41,7 +41,7 @@ The model has seven old runs, and the node's own flushes make the sawtooth. They
 ## What the model gets that a real log would not
 
 1. **Fans lie close together.** One in six is active, so a block that is read for one holds about ten more. With 1.5 billion fans it would hold none. The page cache cannot use that, but RocksDB's cache does, with whatever its filters leave of 819 MiB. By arithmetic the fans' tails take about 1 GB. This is the largest gift, and it grows as filters are made smaller.
-2. **A page survives for up to one sweep,** and the voters of one machine share it. So a follower's read of a seat can spare the leader's. The kernel's read-ahead and each file's inode stay too. So do the files that a node writes during the run.
+2. **A page survives for up to one sweep,** and the voters of one machine share it. So a follower's read of a seat can spare the leader's. `fileReadsPerAppend` counts the reads that were asked for, and `--own-files` ends the sharing. That is not the default, because one disk would then serve three machines' reads. The kernel's read-ahead and each file's inode stay too. So do the files that a node writes during the run.
 3. **Old events lie close together.** 30 seats share a compressed block, where each would have its own. At the full rate we reckon that one fetch in ten or twenty finds its block still in memory.
 4. **The on-sale's seats are in the youngest runs,** whose filters are pinned. Their look-ups still ask every old run's filter.
 5. **Whatever is loaded whole loads 60 times sooner:** filters at a start, and anything derived from the index. `votesSeconds` and `restartSeconds` leave that out. A start also lists 1,562 segments, not 94,000.

@@ -3,6 +3,7 @@ package io.kestrel.lab.bench;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.client.Credentials;
 import io.kestrel.lab.bench.plan.OnSalePlan;
+import io.kestrel.log.batch.EntryFormat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param connect the gRPC addresses of a running cluster; if empty, the run starts its own
  * @param jvmFlags for each node that the run starts, after the usual ones
  * @param nodeArguments for each {@code kestrel node} that the run starts, after the usual ones
+ * @param otherBuild whose nodes the run starts, if not this one's
  * @param secure whether the nodes that the run starts use TLS and tokens
  * @param credentials for the cluster at {@code connect}
  */
@@ -38,6 +40,7 @@ public record BenchOptions(
         List<String> connect,
         List<String> jvmFlags,
         List<String> nodeArguments,
+        Optional<OtherBuild> otherBuild,
         boolean secure,
         Credentials credentials) {
     /** Below this, nodes get small heaps and start quickly. */
@@ -55,8 +58,20 @@ public record BenchOptions(
         return nodeJvmFlags(nodes);
     }
 
-    /** For each of so many nodes on one machine. */
-    List<String> nodeJvmFlags(int sharing) {
+    /** The newest that the run's nodes read. */
+    public int entryFormat() {
+        return otherBuild.map(OtherBuild::newestEntryFormat).orElse(EntryFormat.NEWEST);
+    }
+
+    /** Like {@link #nodeJvmFlags(int)}, but they may name another build. */
+    List<String> voterJvmFlags(int sharing) {
+        if (otherBuild.isEmpty()) return nodeJvmFlags(sharing);
+        return Stream.concat(otherBuild.get().jvmFlags(scale < LIGHT_SCALE, sharing).stream(), jvmFlags.stream())
+                .toList();
+    }
+
+    /** For each of so many nodes of this build on one machine. */
+    public List<String> nodeJvmFlags(int sharing) {
         List<String> usual = scale < LIGHT_SCALE ? JvmFlags.light() : JvmFlags.trainedForSpeed(sharing);
         return Stream.concat(usual.stream(), jvmFlags.stream()).toList();
     }

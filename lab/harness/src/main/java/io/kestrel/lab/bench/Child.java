@@ -3,11 +3,13 @@ package io.kestrel.lab.bench;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.Reaper;
+import io.kestrel.lab.bench.report.LostNode;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** A helper process with its output in a file. It ends when this process does, however that ends. */
 public final class Child implements AutoCloseable {
@@ -36,12 +38,21 @@ public final class Child implements AutoCloseable {
 
     /** With the end of its output. */
     public ClusterException failure(String what) {
+        return new ClusterException(what + ". Its last words:\n    " + String.join("\n    ", lastLines()));
+    }
+
+    /** Empty while it runs. Ask before ending it. */
+    public Optional<LostNode> lostAs(String node) {
+        if (process.isAlive()) return Optional.empty();
+        return Optional.of(new LostNode(node, process.exitValue(), false, lastLines()));
+    }
+
+    private List<String> lastLines() {
         try {
             List<String> lines = Files.readAllLines(log);
-            List<String> last = lines.subList(Math.max(0, lines.size() - LINES_SHOWN), lines.size());
-            return new ClusterException(what + ". Its last words:\n    " + String.join("\n    ", last));
+            return lines.subList(Math.max(0, lines.size() - LINES_SHOWN), lines.size());
         } catch (IOException e) {
-            return new ClusterException(what, e);
+            return List.of("(cannot read " + log + ": " + e + ")");
         }
     }
 

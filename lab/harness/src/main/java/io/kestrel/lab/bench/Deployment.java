@@ -3,6 +3,7 @@ package io.kestrel.lab.bench;
 import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.ClusterFile;
 import io.kestrel.cli.local.ClusterOptions;
+import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
@@ -10,6 +11,7 @@ import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.hosts.HostBarrier;
 import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.report.LostNode;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The voters that a run starts, on one machine or several. Every machine knows them all, but starts, signals and has the files
@@ -47,14 +50,20 @@ public final class Deployment implements AutoCloseable {
 
     private final Map<String, NodeHttp> elsewhere = new ConcurrentHashMap<>();
 
-    private Deployment(LocalCluster cluster, Machines machines, Map<String, Doors> doors) {
+    /** Null for a cluster that the caller started, and will stop. */
+    private final @Nullable Run owner;
+
+    private boolean closed;
+
+    private Deployment(LocalCluster cluster, Machines machines, Map<String, Doors> doors, @Nullable Run owner) {
+        this.owner = owner;
         this.cluster = cluster;
         this.machines = machines;
         this.doors = doors;
     }
 
     static Deployment of(LocalCluster cluster) {
-        return new Deployment(cluster, Machines.alone(), Map.of());
+        return new Deployment(cluster, Machines.alone(), Map.of(), null);
     }
 
     /** Together. Chooses the names and addresses of the cluster that the run asks for, in a new folder, but starts nothing. */
@@ -64,17 +73,18 @@ public final class Deployment implements AutoCloseable {
         int votersHere = machines.votersHere(options.nodes());
         Path folder = run.newFolder("cluster");
         Map<String, Doors> doors = machines.areSeveral() ? agreeOnDoors(machines, options.nodes(), folder) : Map.of();
+        List<String> jvmFlags = votersHere == 0 ? List.of() : options.voterJvmFlags(votersHere);
         ClusterOptions cluster = ClusterOptions.in(folder)
                 .nodes(options.nodes())
                 .secure(options.secure())
-                .jvmFlags(_ -> votersHere == 0 ? List.of() : options.nodeJvmFlags(votersHere))
+                .jvmFlags(_ -> jvmFlags)
                 .customise(spec -> doors.get(spec.id()) instanceof Doors own ? reachableAt(own, spec) : spec)
                 .customise(spec -> spec.plusArguments(options.nodeArguments().toArray(String[]::new)))
                 .customise(spec -> machines.zone(machines.machineOfVoter(spec.number() - 1))
                         .map(zone -> spec.plusArguments("--zone", zone))
                         .orElse(spec))
                 .customise(customiser);
-        return new Deployment(LocalCluster.prepare(cluster), machines, doors);
+        return new Deployment(LocalCluster.prepare(cluster), machines, doors, run);
     }
 
     public LocalCluster cluster() {
@@ -125,6 +135,12 @@ public final class Deployment implements AutoCloseable {
         awaitReady();
     }
 
+    /** For a voter that is down. The report keeps how its last process ended. */
+    public void startAgain(LocalNode node) {
+        reportIfLost(node);
+        node.start();
+    }
+
     /** Together. It waits for every voter but those killed or stopped on purpose, and fails if one has ended by itself. */
     public void awaitReady() {
         cluster.awaitReady();
@@ -163,10 +179,23 @@ public final class Deployment implements AutoCloseable {
         return here().stream().map(node -> node + ": " + node.describe()).collect(Collectors.joining("\n"));
     }
 
-    /** Kills the voters here. */
+    /** Ends the voters here that the run started, keeps their output and deletes their data. */
     @Override
     public void close() {
+        if (owner == null || closed) return;
+        closed = true;
+        here().forEach(this::reportIfLost);
+        // Politely, because profilers write their findings on the way out.
+        if (!owner.options().jvmFlags().isEmpty()) cluster.stopAll();
         cluster.close();
+        owner.keepLogs(cluster.dir());
+        Folders.delete(cluster.dir());
+    }
+
+    private void reportIfLost(LocalNode node) {
+        if (owner == null || node.pid() == 0 || node.isAlive()) return;
+        List<String> output = node.output().lines().toList();
+        owner.report().lost(new LostNode(node.id(), node.awaitExit(), !node.endedByItself(), output));
     }
 
     private void foundOverHttp() {
@@ -224,7 +253,7 @@ public final class Deployment implements AutoCloseable {
     }
 
     /** On its own machine, a host's name may stand for an address that the others cannot reach. */
-    private static String listening(String address) {
+    public static String listening(String address) {
         return address.startsWith("127.") ? address : "0.0.0.0:" + NodeSpec.port(address);
     }
 }

@@ -17,7 +17,7 @@ public final class Figures {
 
     private Figures() {}
 
-    /** Rates, the mix, the processor's use, and how well the driver kept up. */
+    /** Rates, the mix, the processor's use, how well the driver kept up, and where the nodes say that their time went. */
     public static void addLoad(Report report, Phase phase) {
         report.figure("unanswered", phase.unanswered())
                 .figure("committedPerSecond", phase.committedPerSecond())
@@ -33,6 +33,10 @@ public final class Figures {
                 .figure("driverLateP99Ms", phase.lateness().p99Ms());
         if (!phase.allocatedBytesPerAppend().isEmpty())
             report.figure("allocatedBytesPerAppend", allocatedBytesPerAppend(phase));
+        Map<String, Map<String, Double>> stages = phase.nodeTimes().stages();
+        if (!stages.isEmpty()) report.table("stages", "Inside the nodes", stages);
+        Map<String, Map<String, Double>> threads = phase.nodeTimes().waitingThreads(phase.seconds());
+        if (!threads.isEmpty()) report.table("waitingThreads", "Waiting for a core (% of the time)", threads);
     }
 
     /** Like the next two, this has a member for each process, and {@link #ALL}. */

@@ -6,6 +6,7 @@ import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
 import io.kestrel.lab.bench.report.HtmlReport;
+import io.kestrel.lab.bench.report.LostNode;
 import io.kestrel.lab.bench.report.Numbers;
 import io.kestrel.lab.bench.report.Report;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,6 +45,8 @@ public final class Run implements AutoCloseable {
         this.machines = machines;
         this.progress = progress;
         report = new Report(scenario, options.seed());
+        options.otherBuild()
+                .ifPresent(build -> report.figure("nodeBuild", build.lib().toString()));
         try {
             folder = Files.createTempDirectory(Files.createDirectories(options.dir()), "kestrel-bench-")
                     .toAbsolutePath();
@@ -96,6 +100,10 @@ public final class Run implements AutoCloseable {
     /** Together with any other machines, after the scenario. Only a subscriber's lag depends on their clocks. */
     public void reportMachines() {
         if (!machines.areSeveral()) return;
+        List<LostNode[]> lost = machines.fromAll(report.lostNodes().toArray(LostNode[]::new), LostNode[].class);
+        for (int machine = 0; machine < lost.size(); machine++) {
+            if (machine != machines.own()) List.of(lost.get(machine)).forEach(report::lost);
+        }
         DoubleSummaryStatistics clocks =
                 machines.fromAll(machines.compareClocks().toFirstWallMillis(), Double.class).stream()
                         .mapToDouble(Double::doubleValue)

@@ -1,7 +1,6 @@
 package io.kestrel.lab.bench;
 
 import io.kestrel.cli.common.ClusterException;
-import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeHttp;
@@ -15,6 +14,7 @@ import io.kestrel.lab.bench.audit.LogAudit;
 import io.kestrel.lab.bench.audit.NodeCopy;
 import io.kestrel.lab.bench.audit.TicketRules;
 import io.kestrel.lab.bench.hosts.Machines;
+import io.kestrel.lab.bench.measure.NodeTimes;
 import io.kestrel.lab.bench.measure.ProcessUse;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
@@ -25,6 +25,7 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Rule;
 import io.kestrel.tickets.Rules;
 import java.io.File;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -50,7 +51,6 @@ public final class TestBed implements AutoCloseable {
     private final ProcessUse processes;
     private final KestrelClient observer;
     private final Ledger ledger;
-    private @Nullable Run owner;
     private boolean continuesPast;
     private List<Rule> rulesSet = List.of();
 
@@ -69,12 +69,12 @@ public final class TestBed implements AutoCloseable {
         runtime = ClientRuntime.start(
                 Integer.getInteger("kestrel.bench.threads", Math.clamp(Math.round(16 * scale), 1, mostThreads)));
         this.addresses = OwnCluster.at(addresses, runtime, credentials);
-        processes = new ProcessUse(this::pids, this::allocatedBytes);
+        processes = new ProcessUse(this::pids, this::scrape);
         observer = newClient(TIMEOUT);
         ledger = new Ledger(observer.read(NodeCopy.HEAD).head());
         plotProcesses();
         // A node's first scrape loads classes, which must not happen just as a measurement begins.
-        allocatedBytes();
+        scrape();
     }
 
     /** On a cluster that the caller started, and will stop. */
@@ -113,14 +113,12 @@ public final class TestBed implements AutoCloseable {
     private static TestBed owning(Run run, Deployment voters, String title, Function<LocalNode, String> address) {
         LocalCluster cluster = voters.cluster();
         List<String> addresses = cluster.nodes().stream().map(address).toList();
-        var bed = new TestBed(
+        return new TestBed(
                 voters,
                 addresses,
                 cluster.credentials(),
                 run.newTimeline(title),
                 run.options().scale());
-        bed.owner = run;
-        return bed;
     }
 
     public LocalCluster cluster() {
@@ -234,16 +232,7 @@ public final class TestBed implements AutoCloseable {
         if (voters == null) rulesSet.forEach(rule -> observer.admin().removeRule(rule.name()));
         observer.close();
         runtime.close();
-        if (owner == null || voters == null) return;
-        LocalCluster cluster = voters.cluster();
-        for (LocalNode node : cluster.nodes()) {
-            if (node.endedByItself()) owner.report().note(node + " ended by itself. " + node.describe());
-        }
-        // Politely, because profilers write their findings on the way out.
-        if (!owner.options().jvmFlags().isEmpty()) cluster.stopAll();
-        cluster.close();
-        owner.keepLogs(cluster.dir());
-        Folders.delete(cluster.dir());
+        if (voters != null) voters.close();
     }
 
     private List<String> nodesToAudit() {
@@ -269,7 +258,7 @@ public final class TestBed implements AutoCloseable {
                 .collect(Collectors.toMap(LocalNode::id, LocalNode::pid));
     }
 
-    private Map<String, Double> allocatedBytes() {
+    private Map<String, Map<String, Double>> scrape() {
         Map<String, NodeHttp> nodes = new HashMap<>();
         if (voters == null) {
             // A voter that has been away from the start has told nobody its address.
@@ -279,10 +268,16 @@ public final class TestBed implements AutoCloseable {
         } else {
             voters.here().forEach(node -> nodes.put(node.id(), node.http()));
         }
-        Map<String, Double> bytes = new HashMap<>();
-        nodes.forEach(
-                (id, http) -> http.metric("kestrel_allocated_bytes_total").ifPresent(total -> bytes.put(id, total)));
-        return bytes;
+        Map<String, Map<String, Double>> samples = new HashMap<>();
+        nodes.forEach((id, http) -> {
+            try {
+                NodeHttp.Answer answer = http.send("GET", "/metrics", "");
+                if (answer.code() == 200) samples.put(id, NodeTimes.parse(answer.body()));
+            } catch (IOException _) {
+                // A node that is down has no figures, and the sums that need them are then unknown.
+            }
+        });
+        return samples;
     }
 
     private void plotProcesses() {

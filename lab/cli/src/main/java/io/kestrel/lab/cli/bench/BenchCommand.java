@@ -54,6 +54,7 @@ public final class BenchCommand {
             @Mixin BenchRunner runner,
             @Mixin HostsOptions hosts,
             @Mixin RulesOption rules,
+            @Mixin CrowdOptions crowds,
             // Saves the time that the floor takes. Off because the targets for latency are multiples of the floor. Turn
             // it on to compare builds with each other. The gain was not measured, and no journal entry covers it.
             @Option(names = "--no-floor", description = "Do not measure the floor first.") boolean noFloor,
@@ -69,13 +70,15 @@ public final class BenchCommand {
                     boolean profile,
             @Option(names = "--expiry", description = "Follow-ups release the holds. Once, 500,000 fall due together.")
                     boolean expiry) {
+        if (expiry && crowds.given())
+            throw CommandFailure.invalid("--expiry has one crowd. Leave out --crowds and --before-crowd.");
         if (expiry) return runner.run(new ExpiryScenario(dataBytes, rules.checks(), profile), hosts);
-        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks(), profile), hosts);
+        return runner.run(new OnSaleScenario(!noFloor, dataBytes, rules.checks(), profile, crowds.crowds()), hosts);
     }
 
     @Command(description = "The same bytes a second through bare replication.")
-    int floor(@Mixin BenchRunner runner) {
-        return runner.run(new FloorScenario());
+    int floor(@Mixin BenchRunner runner, @Mixin HostsOptions hosts) {
+        return runner.ofThisBuild().run(new FloorScenario(), hosts);
     }
 
     @Command(description = "The highest rate of simple purchases that keeps their p99 under 50 ms.")
@@ -150,7 +153,7 @@ public final class BenchCommand {
 
     @Command(description = "The on-sale on --nodes N processes: 5 voters, 40%% application servers, and read replicas.")
     int fleet(@Mixin BenchRunner runner, @Mixin FleetOptions fleet) {
-        return runner.run(new FleetScenario(fleet::plan));
+        return runner.ofThisBuild().run(new FleetScenario(fleet::plan));
     }
 
     @Command(name = "fleet-host", description = "One more machine's share of a fleet.")
@@ -166,7 +169,7 @@ public final class BenchCommand {
         if (host < 1 || host >= fleet.hosts.size())
             throw CommandFailure.invalid(
                     "--host must be this machine's place in --hosts. Run 'bench fleet' on the first.");
-        return runner.assist("fleet", run -> Host.takePart(run, fleet.plan(run.options()), host));
+        return runner.ofThisBuild().assist("fleet", run -> Host.takePart(run, fleet.plan(run.options()), host));
     }
 
     @Command(description = "The longest pause in commits when a node is killed, frozen, cut off or stopped.")
@@ -192,10 +195,7 @@ public final class BenchCommand {
         List<Fault> possible = Arrays.stream(Fault.values())
                 .filter(fault -> fault != Fault.PARTITION || !hosts.given())
                 .filter(fault -> fault != Fault.ZONE || !hosts.zones.isEmpty())
-                .filter(fault -> fault != Fault.ZONE || !hosts.zones.isEmpty())
                 .toList();
-        if (faults != null && faults.contains(Fault.ZONE) && hosts.zones.isEmpty())
-            throw CommandFailure.invalid("The fault 'zone' needs --hosts and --zones.");
         if (faults != null && faults.contains(Fault.ZONE) && hosts.zones.isEmpty())
             throw CommandFailure.invalid("The fault 'zone' needs --hosts and --zones.");
         if (faults != null && !possible.containsAll(faults))
@@ -216,7 +216,7 @@ public final class BenchCommand {
 
     @Command(description = "Each operation through each client and protocol, and import, export, backup and restore.")
     int interfaces(@Mixin BenchRunner runner) {
-        return runner.run(new InterfacesScenario());
+        return runner.ofThisBuild().run(new InterfacesScenario());
     }
 
     @Command(description = "The on-sale on logs of 1, 10 and 100 million events, with cold caches.")
@@ -263,19 +263,32 @@ public final class BenchCommand {
                     Path history,
             // As for onsale.
             @Option(names = "--profile", description = "With --aged, print where an append's time goes.")
-                    boolean profile) {
+                    boolean profile,
+            @Mixin CrowdOptions crowds,
+            // Shows the reads that one voter's page spares another; that gain has no figure. Off because each copy
+            // takes 14 GB, and one disk then serves the reads of three. See journal/aged-model.md.
+            @Option(names = "--own-files", description = "With --aged, each voter has its own copy of the model.")
+                    boolean ownFiles,
+            // As for onsale.
+            @Option(names = "--no-floor", description = "With --aged and --hosts, do not measure the floor first.")
+                    boolean noFloor) {
         if (sizes != null && Collections.min(sizes) < 1) throw CommandFailure.invalid("--events must be 1 or more.");
         if (memoryMib < 256) throw CommandFailure.invalid("--memory-mib must be 256 or more.");
         if (aged && cgroup != null)
             throw CommandFailure.invalid("--aged keeps the model out of the page cache by itself. Leave out --cgroup.");
         if (!aged && history != null) throw CommandFailure.invalid("--history goes with --aged.");
         if (!aged && profile) throw CommandFailure.invalid("--profile goes with --aged.");
+        if (!aged && (crowds.given() || ownFiles || noFloor))
+            throw CommandFailure.invalid("--crowds, --before-crowd, --own-files and --no-floor go with --aged.");
         if (!aged) return runner.run(new HistoryScenario(sizes == null ? List.of() : sizes, cgroup, memoryMib), hosts);
         return runner.run(
                 new AgedScenario(
                         sizes == null ? OptionalLong.empty() : OptionalLong.of(Collections.max(sizes)),
                         history == null ? runner.dir.resolve("aged-history") : history,
-                        profile),
+                        profile,
+                        crowds.crowds(),
+                        ownFiles,
+                        !noFloor),
                 hosts);
     }
 

@@ -7,6 +7,7 @@ import io.kestrel.cli.remote.ClientSecurity;
 import io.kestrel.cli.remote.ConnectOptions;
 import io.kestrel.client.Credentials;
 import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.OtherBuild;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
 import io.kestrel.lab.bench.hosts.Machines;
@@ -94,6 +95,13 @@ final class BenchRunner {
     List<String> nodeArguments = new ArrayList<>();
 
     @Option(
+            names = "--node-build",
+            paramLabel = "PATH",
+            description = "Run the nodes of another checkout that has been built: its launcher, or a folder of jars.")
+    @Nullable
+    Path nodeBuild;
+
+    @Option(
             names = "--reports",
             paramLabel = "DIR",
             description = "Where the HTML report and the nodes' output go. Default: reports.")
@@ -107,6 +115,13 @@ final class BenchRunner {
     @Mixin
     ClientSecurity security;
 
+    /** For a scenario whose processes can only be this build's. */
+    BenchRunner ofThisBuild() {
+        if (nodeBuild != null)
+            throw CommandFailure.invalid("This scenario runs only this build. Leave out --node-build.");
+        return this;
+    }
+
     int run(Scenario scenario) {
         return run(scenario, new HostsOptions());
     }
@@ -118,9 +133,15 @@ final class BenchRunner {
         output.note("Running " + scenario.name() + " with seed " + seed);
         try (Machines machines = hosts.meet(options, output::note);
                 var run = new Run(scenario.name(), options, machines, folder, output::note)) {
-            scenario.run(run);
-            run.reportMachines();
             Report report = run.report();
+            try {
+                scenario.run(run);
+                run.reportMachines();
+            } catch (RuntimeException e) {
+                // Whatever failed, the lost node is the likely cause, and must not hide behind it.
+                if (report.lostUnasked().isEmpty()) throw e;
+                report.audited(List.of("the run broke off: " + e));
+            }
             output.note("The report is in " + run.writeHtml());
             output.result(report::toText, report::toJson);
             return report.auditPassed() ? ExitCode.OK : ExitCode.FAILED;
@@ -150,6 +171,8 @@ final class BenchRunner {
         if (secure && !connect.isEmpty())
             throw CommandFailure.invalid(
                     "--secure is for nodes that the run starts. With --connect, give --ca and --token-file.");
+        if (nodeBuild != null && !connect.isEmpty())
+            throw CommandFailure.invalid("--node-build is for nodes that the run starts. Leave out --connect.");
         List<String> addresses =
                 connect.isEmpty() ? List.of() : ConnectOptions.parse(connect).addresses();
         Credentials credentials = security.credentials(addresses);
@@ -167,6 +190,7 @@ final class BenchRunner {
                 connect,
                 jvmFlags,
                 nodeArguments,
+                Optional.ofNullable(nodeBuild).map(OtherBuild::at),
                 secure,
                 credentials);
     }

@@ -4,6 +4,8 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.fleet.FleetPlan;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a fleet is spread over machines. Every machine is given the same. */
@@ -31,9 +33,9 @@ final class FleetOptions {
     @Option(
             names = "--base-port",
             paramLabel = "PORT",
-            description =
-                    "With several machines, the first of the ports to use: three a node. Default: ${DEFAULT-VALUE}.")
-    int basePort = 10_000;
+            description = "With several machines, the first of the ports to use: three a node. Default: 10000.")
+    @Nullable
+    Integer basePort;
 
     // With it five voters and ten replicas committed 120,868 appends a second; small processes were not compared at
     // that rate. Off because small ones let a whole fleet fit one machine. Turn it on for a high --rate on several
@@ -53,6 +55,8 @@ final class FleetOptions {
         if (voterHosts < 1 || voterHosts > Math.min(hosts.size(), voters))
             throw CommandFailure.invalid(
                     "--voter-hosts must be 1 or more, and no more than there are voters or --hosts.");
+        if (basePort != null && hosts.size() == 1)
+            throw CommandFailure.invalid("--base-port goes with several --hosts. One machine takes free ports.");
         int serverCount = options.servers().orElse(options.nodes() * 2 / 5);
         if (serverCount < 1 || serverCount > options.nodes() - voters - 1)
             throw CommandFailure.invalid(
@@ -63,7 +67,7 @@ final class FleetOptions {
                 serverCount,
                 List.copyOf(hosts),
                 voterHosts,
-                basePort,
+                Objects.requireNonNullElse(basePort, 10_000),
                 large,
                 options.rate().orElse(FleetPlan.USUAL_RATE * options.scale()),
                 options.warmUp().map(time -> (int) time.toSeconds()).orElse(WARM_UP_SECONDS),

@@ -60,7 +60,8 @@ final class HostsOptions {
             paramLabel = "PORT",
             description =
                     "Where the first machine waits for the others. Each voter has three of the next ports. Default: 10000.")
-    int basePort = 10_000;
+    @Nullable
+    Integer firstPort;
 
     boolean given() {
         return !hosts.isEmpty();
@@ -69,10 +70,12 @@ final class HostsOptions {
     /** Returns once all have come. */
     Machines meet(BenchOptions options, Consumer<String> progress) {
         if (!given()) {
-            if (host != 0 || voterHosts != null || !zones.isEmpty())
-                throw CommandFailure.invalid("--host, --voter-hosts and --zones go with --hosts.");
+            if (host != 0 || voterHosts != null || !zones.isEmpty() || firstPort != null)
+                throw CommandFailure.invalid(
+                        "--host, --voter-hosts, --zones and --base-port go with --hosts. One machine takes free ports.");
             return Machines.alone();
         }
+        int basePort = Objects.requireNonNullElse(firstPort, 10_000);
         int forVoters = Objects.requireNonNullElse(voterHosts, options.nodes());
         if (forVoters < 1 || forVoters > options.nodes())
             throw CommandFailure.invalid("--voter-hosts must be 1 or more, and no more than --nodes.");

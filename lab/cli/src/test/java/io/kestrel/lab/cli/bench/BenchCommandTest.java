@@ -95,10 +95,16 @@ class BenchCommandTest {
 
     @Test
     void theStoresRulesAloneKeepTheOnSaleRight() throws IOException {
-        JsonNode result =
-                bench("onsale --rules --no-floor --servers 40 --nodes 1 --scale 0.002 --warm-up 1 --seconds 4");
+        Path calls = folder.resolve("calls");
+        JsonNode result = bench(
+                "onsale --rules --no-floor --servers 40 --nodes 1 --scale 0.002 --warm-up 1 --seconds 3 --crowds 2",
+                "--before-crowd",
+                "kill -0 $NODE_PIDS && echo $CROWD $SIDE >>'" + calls + "'");
 
         assertThat(result.get("checks").asText()).isEqualTo("rules");
+        assertThat(Files.readAllLines(calls)).containsExactly("1 a", "2 b");
+        assertThat(result.at("/crowds/2b/hotSold").asInt()).as("a new code").isEqualTo(20);
+        assertThat(result.at("/crowds/first/worst")).isEqualTo(result.get("worstP99Ms"));
         assertThat(result.get("hotSold").asInt()).isEqualTo(20);
     }
 
@@ -132,6 +138,11 @@ class BenchCommandTest {
         JsonNode result = bench(scenario + " --scale 0.002 --rate 20 --warm-up 1 --seconds 1");
 
         assertThat(result.get("electionsAfterKill").asInt()).isPositive();
+        assertThat(result.get("lostNodes")).singleElement().satisfies(leader -> {
+            assertThat(leader.get("exitCode").asInt()).isEqualTo(128 + 9);
+            assertThat(leader.get("asked").asBoolean()).isTrue();
+            assertThat(leader.get("lastLines")).isNotEmpty();
+        });
         assertThat(result.has("shareOfPeak") && result.has("recoverySeconds")).isTrue();
     }
 
@@ -177,6 +188,7 @@ class BenchCommandTest {
                         assertThat(result.get(field).asDouble()).as(field).isPositive());
         assertThat(result.get("firstSecond").get("p99Ms").asDouble()).isPositive();
         assertThat(result.get("diskReadBytesPerAppend")).hasSize(3);
+        assertThat(result.get("fileReadsPerAppend")).hasSize(3);
         assertThat(result.has("diskReadsPerAppend") && result.has("slowdown")).isTrue();
     }
 
@@ -219,8 +231,9 @@ class BenchCommandTest {
         assertThat(result.has("leaderEgressRatio")).isTrue();
     }
 
-    private JsonNode bench(String words) throws IOException {
+    private JsonNode bench(String words, String... more) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(("bench " + words + " --json").split(" ")));
+        arguments.addAll(List.of(more));
         arguments.addAll(List.of(
                 "--dir",
                 folder.resolve("data").toString(),

@@ -54,10 +54,10 @@ class BenchHostsTest {
         assertThat(result.get("cores").fieldNames())
                 .toIterable()
                 .containsExactly("driver0", "driver1", "driver2", "driver3", "n1", "n2", "n3");
-        assertThat(List.of("subscriberLagP99Ms", "worstP99Ms", "logBytesPerEvent"))
+        assertThat(List.of("subscriberLagP99Ms", "worstP99Ms", "logBytesPerEvent", "floorP99Ms"))
                 .allSatisfy(field ->
                         assertThat(result.get(field).asDouble()).as(field).isPositive());
-        assertThat(result.get("floorP99Ms").isNull()).isTrue();
+        assertThat(report(machines - 1).get("floorP99Ms")).isEqualTo(result.get("floorP99Ms"));
     }
 
     @Test
@@ -85,7 +85,7 @@ class BenchHostsTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void eachVotersMachineWritesTheSameAgedHistory() throws IOException {
-        JsonNode result = bench("history --aged --warm-up 1 --seconds 2");
+        JsonNode result = bench("history --aged --no-floor --warm-up 1 --seconds 2");
 
         assertThat(result.get("diskReadBytesPerAppend")).hasSize(3);
         assertThat(result.get("votesSeconds").asDouble()).isPositive();

@@ -62,9 +62,14 @@ final class AgedHistory {
         }
     }
 
-    /** Makes the data folder of a voter that has never run. */
-    void giveTo(Path data, String node) {
-        Set<Path> shared = Set.copyOf(sharedFiles());
+    /**
+     * Makes the data folder of a voter that has never run, and returns where its large files are.
+     *
+     * @param copied whether it gets copies of them, and so pages of its own in the page cache
+     */
+    List<Path> giveTo(Path data, String node, boolean copied) {
+        List<Path> large = sharedFiles();
+        Set<Path> shared = copied ? Set.of() : Set.copyOf(large);
         try {
             for (String part : List.of("log", "index")) {
                 for (Path file : filesOf(part)) {
@@ -76,11 +81,16 @@ final class AgedHistory {
             }
         } catch (IOException e) {
             throw new ClusterException(
-                    "Cannot link the aged history into " + data + ": " + e
-                            + ". --history and --dir must be on one file system.",
+                    "Cannot put the aged history into " + data + ": " + e
+                            + ". --history and --dir must be on one file system, with room for any copies.",
                     e);
         }
         past.assign(data, node);
+        return copied
+                ? large.stream()
+                        .map(file -> data.resolve(folder.relativize(file)))
+                        .toList()
+                : large;
     }
 
     /** The index's tables and what is derived from them, and the log's finished segments with their offset indexes. */

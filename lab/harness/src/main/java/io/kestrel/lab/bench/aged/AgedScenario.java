@@ -9,6 +9,7 @@ import io.kestrel.lab.bench.Figures;
 import io.kestrel.lab.bench.Run;
 import io.kestrel.lab.bench.Scenario;
 import io.kestrel.lab.bench.TestBed;
+import io.kestrel.lab.bench.floor.Floor;
 import io.kestrel.lab.bench.load.ApplicationServers;
 import io.kestrel.lab.bench.load.Mix;
 import io.kestrel.lab.bench.load.OnSale;
@@ -17,6 +18,7 @@ import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
 import io.kestrel.lab.bench.measure.Proc;
 import io.kestrel.lab.bench.measure.ProcessUse;
+import io.kestrel.lab.bench.onsale.Crowds;
 import io.kestrel.lab.bench.plan.OnSalePlan;
 import io.kestrel.lab.bench.profile.Profile;
 import io.kestrel.lab.bench.report.Numbers;
@@ -35,9 +37,12 @@ import io.kestrel.model.Selection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -59,23 +64,32 @@ public final class AgedScenario implements Scenario {
     private static final double MOST_READS_PER_APPEND = 1;
 
     /** Of one machine's voters. */
-    record Reads(double requests, Map<String, Double> bytesByVoter, double sweepMs) {
-        static Reads of(Deployment voters, DiskReads reads, PageCacheSweeper sweeper) {
+    record Reads(double requests, Map<String, Double> bytesByVoter, Map<String, Double> askedByVoter, double sweepMs) {
+        static Reads of(Deployment voters, DiskReads reads, Map<String, Double> asked, PageCacheSweeper sweeper) {
             Map<String, Double> bytes = new TreeMap<>(reads.bytesByProcess());
             bytes.remove(ProcessUse.DRIVER);
-            return new Reads(voters.here().isEmpty() ? 0 : reads.ownRequests(), bytes, sweeper.periodMs());
+            return new Reads(voters.here().isEmpty() ? 0 : reads.ownRequests(), bytes, asked, sweeper.periodMs());
         }
     }
 
     private final OptionalLong events;
     private final Path history;
     private final boolean profiled;
+    private final Crowds crowds;
+    private final boolean ownFiles;
+    private final boolean withFloor;
 
     /**
      * @param events the size of the model; if empty, a sixtieth, scaled
      * @param history where the model is kept between runs
+     * @param ownFiles whether the voters of one machine each have a copy of the model
+     * @param withFloor whether to measure the floor on several machines, where it may raise the target
      */
-    public AgedScenario(OptionalLong events, Path history, boolean profiled) {
+    public AgedScenario(
+            OptionalLong events, Path history, boolean profiled, Crowds crowds, boolean ownFiles, boolean withFloor) {
+        this.crowds = crowds;
+        this.ownFiles = ownFiles;
+        this.withFloor = withFloor;
         this.profiled = profiled;
         this.events = events;
         this.history = history;
@@ -97,7 +111,7 @@ public final class AgedScenario implements Scenario {
             throw new ClusterException("--profile needs all processes on this machine. Leave out --hosts.");
         Duration length = options.length().orElse(HistoryScenario.LENGTH);
         Duration episode = Collections.min(List.of(length, Episodes.LONGEST));
-        Duration whole = length.plus(episode.multipliedBy(3));
+        Duration whole = whole(length, episode);
         Duration warmUp = options.plan().warmUp();
         // The warm-up has a stock of its own.
         OnSalePlan plan = options.plan()
@@ -106,8 +120,10 @@ public final class AgedScenario implements Scenario {
                 .withWarmUp(warmUp);
         var model = new AgedModel(events.orElse((long) Math.ceil(AgedModel.USUAL_EVENTS * options.scale())));
 
+        double floorMs = withFloor && run.machines().areSeveral() ? Floor.p99MsFor(run, plan, length) : Double.NaN;
+        run.report().figure("floorP99Ms", floorMs);
         // The model goes first, so that its crowd is the driver's first too.
-        Phase aged = onTheModel(run, model, plan, length, episode);
+        Phase aged = onTheModel(run, model, plan, length, episode, floorMs);
         if (!run.report().auditPassed()) return;
         double shortLogMs = Double.NaN;
         if (carried(run, aged, plan)) {
@@ -121,39 +137,51 @@ public final class AgedScenario implements Scenario {
                 .target(Target.atMost("slowdown against an empty log", slowdown, HistoryScenario.MOST_SLOWDOWN));
     }
 
+    private Duration whole(Duration length, Duration episode) {
+        return length.plus(crowds.laterTime(length)).plus(episode.multipliedBy(3));
+    }
+
     /** The first machine decides for all: their figures differ a little, and all must take the same steps next. */
     private static boolean carried(Run run, Phase phase, OnSalePlan plan) {
         double least = (1 - SAME_RATE) * plan.rate();
         return run.machines().on(0, () -> phase.committedPerSecondAfterTheFirst() >= least, Boolean.class);
     }
 
-    private Phase onTheModel(Run run, AgedModel model, OnSalePlan plan, Duration length, Duration episode) {
+    private Phase onTheModel(
+            Run run, AgedModel model, OnSalePlan plan, Duration length, Duration episode, double floorMs) {
         try (Deployment voters = Deployment.prepare(run, spec -> AgedNode.of(model, spec))) {
-            List<Path> sharedFiles = layOut(run, voters, model, plan);
-            run.requireDiskFor(
-                    Mix.events(plan.rate(), plan.warmUp(), length.plus(episode.multipliedBy(3))), plan.dataBytes());
+            List<Path> largeFiles = layOut(run, voters, model, plan);
+            run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), whole(length, episode)), plan.dataBytes());
             Fans fans = Fans.of(model, plan);
-            try (var sweeper = new PageCacheSweeper(sharedFiles)) {
+            try (var sweeper = new PageCacheSweeper(largeFiles)) {
                 voters.resume();
                 run.report().figure("openingFilesSeconds", awaitOpenFiles(voters));
                 try (TestBed bed = TestBed.withPast(run, voters, "the aged log");
                         OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
                     Profile profile = profiled ? new Profile(bed, run.keptFolder("profile")) : null;
+                    crowds.prepareFirst(run, bed);
                     sale.warmUp();
+                    Map<LocalNode, FileReads> askedBefore = new HashMap<>();
+                    voters.here().forEach(node -> askedBefore.put(node, FileReads.now(node.pid())));
                     DiskReads before = DiskReads.now(history, bed.processes().pids());
                     Phase phase = profile == null
                             ? sale.measureWithHotShow(length)
                             : profile.watch(sale.meter(), () -> sale.measureWithHotShow(length), run.report());
                     DiskReads reads =
                             DiskReads.now(history, bed.processes().pids()).since(before);
+                    Map<String, Double> asked = new TreeMap<>();
+                    askedBefore.forEach((node, earlier) ->
+                            asked.put(node.id(), FileReads.now(node.pid()).callsSince(earlier)));
+                    List<Phase> later = crowds.sendLater(run, bed, sale, length);
                     requireTheModel(bed);
                     Episodes after = Episodes.play(bed, sale, episode);
                     sale.stop();
                     requireTheModel(bed);
                     askAboutThePast(bed, model, fans);
                     run.report().audited(sale.stopAndAudit());
-                    reportWaits(run.report(), plan, phase, after);
-                    reportReads(run, Reads.of(voters, reads, sweeper), phase.committed());
+                    reportWaits(run.report(), plan, phase, after, floorMs);
+                    Crowds.report(run.report(), phase, groupsP99Ms(phase), later);
+                    reportReads(run, Reads.of(voters, reads, asked, sweeper), phase.committed());
                     Figures.noteFailures(run.report(), sale.meter());
                     return phase;
                 }
@@ -161,11 +189,20 @@ public final class AgedScenario implements Scenario {
         }
     }
 
-    /** Gives the voters of this machine their folders, and returns the files that they share. */
+    /** Gives the voters of this machine their folders, and returns the model's large files. */
     private List<Path> layOut(Run run, Deployment voters, AgedModel model, OnSalePlan plan) {
-        var files = new AgedHistory(history, model, Past.of(voters.cluster(), plan, plan.dataBytes()));
+        var files = new AgedHistory(
+                history,
+                model,
+                Past.of(voters.cluster(), plan, plan.dataBytes())
+                        .inFormat(run.options().entryFormat()));
         int sortedRuns = voters.here().isEmpty() ? 0 : files.provide(run::say);
-        for (LocalNode node : voters.here()) files.giveTo(node.dataDir(), node.id());
+        Set<Path> largeFiles = new LinkedHashSet<>();
+        for (LocalNode node : voters.here())
+            largeFiles.addAll(files.giveTo(node.dataDir(), node.id(), ownFiles && !largeFiles.isEmpty()));
+        if (voters.here().size() > 1 && !ownFiles)
+            run.report()
+                    .note("Voters share the model's pages, so one's read can spare another's. See fileReadsPerAppend.");
         PageCache.writeBack(voters.cluster().dir());
         FolderSize size = run.machines().on(0, () -> FolderSize.of(history, model.events()), FolderSize.class);
         run.report()
@@ -177,7 +214,7 @@ public final class AgedScenario implements Scenario {
                 .figure("indexCacheMiB", model.cacheBytes() >> 20)
                 .note("The model is 1/%s of 30 billion events, and stays in %s."
                         .formatted(Numbers.format((double) AgedModel.REAL_EVENTS / model.events()), history));
-        return voters.here().isEmpty() ? List.of() : files.sharedFiles();
+        return List.copyOf(largeFiles);
     }
 
     /** A node that is ready goes on opening its index's files, which a real one has done long before an on-sale. */
@@ -223,9 +260,10 @@ public final class AgedScenario implements Scenario {
         }
     }
 
-    private static Phase onAnEmptyLog(Run run, Fans fans, OnSalePlan plan, Duration length) {
+    private Phase onAnEmptyLog(Run run, Fans fans, OnSalePlan plan, Duration length) {
         try (TestBed bed = TestBed.open(run, "an empty log");
                 OnSale sale = OnSale.startCold(bed, plan, fans.ofWarmUp(), fans.ofOnSale())) {
+            crowds.prepareFirst(run, bed);
             sale.warmUp();
             Phase phase = sale.measureWithHotShow(length);
             run.report().audited(sale.stopAndAudit());
@@ -238,9 +276,14 @@ public final class AgedScenario implements Scenario {
         return phase.bystanderP99Ms(COLD, Duration.ofSeconds((long) phase.seconds()));
     }
 
-    private static void reportWaits(Report report, OnSalePlan plan, Phase phase, Episodes after) {
+    private static Map<String, Double> groupsP99Ms(Phase phase) {
         Map<String, Double> p99Ms = Figures.percentile(phase.groups(), 99);
         p99Ms.put("bystander", settledP99Ms(phase));
+        return p99Ms;
+    }
+
+    private static void reportWaits(Report report, OnSalePlan plan, Phase phase, Episodes after, double floorMs) {
+        Map<String, Double> p99Ms = groupsP99Ms(phase);
         double worstMs =
                 p99Ms.values().stream().mapToDouble(Double::doubleValue).max().orElseThrow();
         double coldMs = phase.bystanderP99Ms(Duration.ZERO, COLD);
@@ -271,7 +314,10 @@ public final class AgedScenario implements Scenario {
                 .target(Target.atLeast("committed appends a second, after the first", rate, plan.rate()))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0))
                 .target(Target.atMost("p99 in the first 5 s", coldMs, MOST_COLD_MS))
-                .target(Target.atMost("the worst group's p99 after that", worstMs, MOST_WORST_MS))
+                .target(Target.atMost(
+                        "the worst group's p99 after that",
+                        worstMs,
+                        Double.isNaN(floorMs) ? MOST_WORST_MS : Floor.boundApartMs(floorMs)))
                 .target(Target.atMost(
                         "seconds until a killed voter votes",
                         after.votesSeconds(),
@@ -285,7 +331,10 @@ public final class AgedScenario implements Scenario {
         double requests = all.stream().mapToDouble(Reads::requests).sum() / appends;
         Map<String, Double> bytes = new TreeMap<>();
         for (Reads reads : all) reads.bytesByVoter.forEach((voter, read) -> bytes.put(voter, read / appends));
+        Map<String, Double> asked = new TreeMap<>();
+        for (Reads reads : all) reads.askedByVoter.forEach((voter, calls) -> asked.put(voter, calls / appends));
         run.report()
+                .figure("fileReadsPerAppend", asked)
                 .figure("diskReadsPerAppend", requests)
                 .figure("diskReadBytesPerAppend", bytes)
                 .figure(

@@ -5,6 +5,7 @@ import io.kestrel.cli.local.NodeHttp;
 import io.kestrel.cli.local.Processes;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.measure.Pacer;
+import io.kestrel.lab.bench.report.LostNode;
 import io.kestrel.model.NodeStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +28,11 @@ final class FleetNode {
     final NodeHttp http;
     private final List<String> command;
     private final Path log;
+    private final Consumer<LostNode> onLoss;
     private @Nullable Child child;
 
-    FleetNode(String id, String grpc, String http, List<String> command, Path log) {
+    FleetNode(String id, String grpc, String http, List<String> command, Path log, Consumer<LostNode> onLoss) {
+        this.onLoss = onLoss;
         this.id = id;
         this.grpc = grpc;
         this.http = new NodeHttp(http);
@@ -54,6 +58,7 @@ final class FleetNode {
     }
 
     void kill() {
+        if (child != null) child.lostAs(id).ifPresent(onLoss);
         if (child != null) Processes.kill(child.process());
         child = null;
     }

@@ -59,7 +59,7 @@ public final class Host implements AutoCloseable {
         layout = new Layout(plan, run.options(), folder);
         barrier = new HostBarrier(plan.hosts(), plan.basePort(), number, plan.toString(), TIME_FOR_A_STEP);
         for (int node = 0; node < plan.voters() + plan.replicas(); node++) {
-            if (plan.hostOfNode(node) == number) nodes.put(node, layout.node(node));
+            if (plan.hostOfNode(node) == number) nodes.put(node, layout.node(node, run.report()::lost));
         }
     }
 

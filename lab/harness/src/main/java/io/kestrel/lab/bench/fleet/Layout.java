@@ -5,9 +5,11 @@ import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.NodeHttp;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.BenchOptions;
+import io.kestrel.lab.bench.report.LostNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +43,7 @@ final class Layout {
                 .toList();
     }
 
-    FleetNode node(int node) {
+    FleetNode node(int node, Consumer<LostNode> onLoss) {
         String id = id(node);
         List<String> jvmFlags = plan.jvmFlagsOn(plan.hostOfNode(node));
         var spec = new NodeSpec(
@@ -64,7 +66,8 @@ final class Layout {
                 address(node, 0),
                 address(node, 1),
                 spec.command("fleet-" + Math.abs(plan.seed()), voters),
-                log(id));
+                log(id),
+                onLoss);
     }
 
     Path log(String id) {

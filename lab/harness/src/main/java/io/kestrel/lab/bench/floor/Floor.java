@@ -1,96 +1,160 @@
 package io.kestrel.lab.bench.floor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.cli.common.ClusterException;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bench.BenchOptions;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.Run;
+import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Timeline;
 import io.kestrel.lab.bench.measure.Timeline.Chart;
+import io.kestrel.lab.bench.plan.OnSalePlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 
-/** Runs the floor's processes, as many and with the same JVM flags as the nodes of any other scenario. */
+/**
+ * Runs the floor's processes, as many, on the same machines and with the same JVM flags as the nodes of any other scenario.
+ * The machines do all of it together.
+ */
 public final class Floor implements AutoCloseable {
     static final String ANSWER = "answer ";
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+    private static final double LEAST_BOUND_APART_MS = 50;
 
+    private final Run run;
+    private final Machines machines;
     private final Path folder;
-    private final List<Child> nodes = new ArrayList<>();
+    /** Those of this machine, by their number from 0. */
+    private final Map<Integer, Child> nodes = new TreeMap<>();
+
     private final List<Integer> ports = new ArrayList<>();
 
-    private Floor(Path folder) {
-        this.folder = folder;
+    private Floor(Run run) {
+        this.run = run;
+        machines = run.machines();
+        folder = run.newFolder("floor");
+    }
+
+    /** The yardstick for an on-sale of this length. */
+    public static double p99MsFor(Run run, OnSalePlan plan, Duration length) {
+        if (!run.options().connect().isEmpty())
+            run.report().note("The floor was measured on this machine, not on the cluster's.");
+        Duration warmUp = Collections.min(List.of(plan.warmUp(), FloorScenario.WARM_UP));
+        return measure(run, plan.rate(), warmUp, Collections.min(List.of(length, FloorScenario.LENGTH)))
+                .p99Ms();
+    }
+
+    /** For a group's p99 on several machines. A floor that is unknown or infinite eases nothing. */
+    public static double boundApartMs(double floorMs) {
+        return Double.isFinite(floorMs) ? Math.max(LEAST_BOUND_APART_MS, 3 * floorMs) : LEAST_BOUND_APART_MS;
     }
 
     /** Adds the audit, that every node's disk holds exactly the chain proposed, to the run's report. */
-    public static FloorResult measure(Run run, double rate, Duration warmUp, Duration length) {
+    static FloorResult measure(Run run, double rate, Duration warmUp, Duration length) {
         run.say("Starting " + run.options().nodes() + " processes for the floor");
-        try (var floor = new Floor(run.newFolder("floor"))) {
-            Child leader = floor.start(run.options());
-            FloorResult result;
-            try (Timeline timeline = run.newTimeline("the floor")) {
-                timeline.rate(Chart.RATE, "committed", () -> Double.parseDouble(ask(leader, "appends")));
-                timeline.gauge(Chart.WAIT, "appends", () -> Double.parseDouble(ask(leader, "recent")));
-                ask(leader, "load " + rate + " " + warmUp + " " + length);
-                Pacer.sleep(warmUp);
-                timeline.mark("warm");
-                Pacer.sleep(length);
-            }
-            result = new ObjectMapper().readValue(ask(leader, "result"), FloorResult.class);
-            run.report().audited(floor.audit(result.lastProposed()));
+        try (var floor = new Floor(run)) {
+            floor.start();
+            int leader = floor.awaitLeader();
+            FloorResult result = floor.machines.on(
+                    floor.machines.machineOfVoter(leader),
+                    () -> floor.load(floor.node(leader), rate, warmUp, length),
+                    FloorResult.class);
+            run.report().audited(floor.fromAll(floor.audit(result.lastProposed())));
             return result;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
     @Override
     public void close() {
-        nodes.forEach(Child::close);
+        nodes.forEach((number, node) -> node.lostAs("the floor's " + id(number)).ifPresent(run.report()::lost));
+        nodes.values().forEach(Child::close);
         ports.forEach(FreePorts::release);
         Folders.delete(folder);
     }
 
-    /** Returns the leader. */
-    private Child start(BenchOptions options) {
+    private void start() {
+        BenchOptions options = run.options();
         List<String> voters = new ArrayList<>();
-        for (int i = 1; i <= options.nodes(); i++) {
-            ports.add(FreePorts.claim());
-            voters.add("n" + i + "=127.0.0.1:" + ports.getLast());
+        for (int number = 0; number < options.nodes(); number++) {
+            int peerListener = 3 * number + 2;
+            String address = machines.on(machines.machineOfVoter(number), () -> claim(peerListener), String.class);
+            voters.add(id(number) + "=" + address);
         }
-        for (int i = 1; i <= options.nodes(); i++) {
-            List<String> command = new ArrayList<>();
-            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-            command.addAll(options.nodeJvmFlags());
+        for (int number = 0; number < options.nodes(); number++) {
+            if (machines.machineOfVoter(number) != machines.own()) continue;
+            List<String> command = new ArrayList<>(List.of(NodeSpec.java()));
+            command.addAll(options.nodeJvmFlags(machines.votersHere(options.nodes())));
             command.addAll(List.of("-cp", NodeSpec.classPath(), FloorNode.class.getName()));
-            command.addAll(List.of("n" + i, folder.resolve("n" + i).toString(), Long.toString(options.seed())));
+            command.addAll(List.of(id(number), folder.resolve(id(number)).toString(), Long.toString(options.seed())));
             command.addAll(voters);
-            nodes.add(new Child(new ProcessBuilder(command), folder.resolve("n" + i + ".log"), true));
+            nodes.put(number, new Child(new ProcessBuilder(command), folder.resolve(id(number) + ".log"), true));
         }
-        nodes.forEach(node -> ask(node, "role"));
-        if (!Pacer.await(() -> ask(nodes.getFirst(), "found").equals("true"), TIMEOUT)) {
-            throw nodes.getFirst().failure("The floor's cluster could not be founded");
-        }
-        Pacer.await(() -> !roles().contains("UNCONFIRMED") && roles().contains("LEADER"), TIMEOUT);
-        int leader = roles().indexOf("LEADER");
-        if (leader < 0) throw nodes.getFirst().failure("The floor's cluster elected no leader");
-        return nodes.get(leader);
+        nodes.values().forEach(node -> ask(node, "role"));
+        machines.waitForAll();
+        machines.on(0, () -> {
+            if (!Pacer.await(() -> ask(node(0), "found").equals("true"), TIMEOUT))
+                throw node(0).failure("The floor's cluster could not be founded");
+        });
     }
 
-    private List<String> roles() {
-        return nodes.stream().map(node -> ask(node, "role")).toList();
+    private String claim(int listener) {
+        String address = machines.ownAddress(listener);
+        ports.add(NodeSpec.port(address));
+        return address;
+    }
+
+    /** Returns its number. Looks are counted, not timed, so that all machines give up at the same one. */
+    private int awaitLeader() {
+        for (long look = 0; look < TIMEOUT.dividedBy(BETWEEN_LOOKS); look++) {
+            List<String> roles = fromAll(nodes.entrySet().stream()
+                    .map(node -> ask(node.getValue(), "role") + " " + node.getKey())
+                    .toList());
+            Optional<String> leader =
+                    roles.stream().filter(role -> role.startsWith("LEADER ")).findFirst();
+            if (leader.isPresent() && roles.stream().noneMatch(role -> role.startsWith("UNCONFIRMED ")))
+                return Integer.parseInt(leader.get().substring("LEADER ".length()));
+            Pacer.sleep(BETWEEN_LOOKS);
+        }
+        String what = "The floor's cluster elected no leader";
+        throw nodes.values().stream()
+                .findFirst()
+                .map(node -> node.failure(what))
+                .orElse(new ClusterException(what));
+    }
+
+    private FloorResult load(Child leader, double rate, Duration warmUp, Duration length) {
+        try (Timeline timeline = run.newTimeline("the floor")) {
+            timeline.rate(Chart.RATE, "committed", () -> Double.parseDouble(ask(leader, "appends")));
+            timeline.gauge(Chart.WAIT, "appends", () -> Double.parseDouble(ask(leader, "recent")));
+            ask(leader, "load " + rate + " " + warmUp + " " + length);
+            Pacer.sleep(warmUp);
+            timeline.mark("warm");
+            Pacer.sleep(length);
+        }
+        try {
+            return new ObjectMapper().readValue(ask(leader, "result"), FloorResult.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private List<String> audit(String proposed) {
-        return nodes.parallelStream()
+        return nodes.values().parallelStream()
                 .map(node -> {
                     Pacer.await(() -> ask(node, "head").equals(proposed), TIMEOUT);
                     return ask(node, "chain");
@@ -98,6 +162,20 @@ public final class Floor implements AutoCloseable {
                 .filter(chain -> !chain.equals(proposed))
                 .map(chain -> "a log of the floor ends with " + chain + ", not " + proposed)
                 .toList();
+    }
+
+    private List<String> fromAll(List<String> own) {
+        return machines.fromAll(own.toArray(String[]::new), String[].class).stream()
+                .flatMap(Arrays::stream)
+                .toList();
+    }
+
+    private Child node(int number) {
+        return Objects.requireNonNull(nodes.get(number));
+    }
+
+    private static String id(int number) {
+        return "n" + (number + 1);
     }
 
     private static String ask(Child node, String command) {
@@ -109,10 +187,16 @@ public final class Floor implements AutoCloseable {
                 for (String line; (line = process.inputReader().readLine()) != null; ) {
                     if (line.startsWith(ANSWER)) return line.substring(ANSWER.length());
                 }
-                throw node.failure("A process of the floor has ended");
+                throw ended(node, "");
             } catch (IOException e) {
-                throw node.failure("A process of the floor has ended: " + e.getMessage());
+                throw ended(node, ": " + e.getMessage());
             }
         }
+    }
+
+    /** Its pipes close a moment before it has an exit code. */
+    private static ClusterException ended(Child node, String detail) {
+        Pacer.await(() -> !node.process().isAlive(), Duration.ofSeconds(5));
+        return node.failure("A process of the floor has ended" + detail);
     }
 }

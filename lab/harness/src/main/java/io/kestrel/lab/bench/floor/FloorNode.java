@@ -7,6 +7,7 @@ import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.lab.bench.Deployment;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -42,7 +43,8 @@ public final class FloorNode implements CommitListener {
         String address = Objects.requireNonNull(voters.get(id));
         Files.createDirectories(folder);
         log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults());
-        PeerNetwork network = PeerNetwork.open(PeerOptions.of("floor", new Member(id, address, "", "", true), address));
+        PeerNetwork network = PeerNetwork.open(
+                PeerOptions.of("floor", new Member(id, address, "", "", true), Deployment.listening(address)));
         ConsensusOptions options = ConsensusOptions.of(folder, voters)
                 .withElectionTimeout(LONGEST_STALL)
                 .withDiskStallLimit(LONGEST_STALL);

@@ -34,6 +34,9 @@ public final class MeteredClient {
         default void committed(Position last) {}
 
         default void declined() {}
+
+        /** The hold was refused, or never sent, so it took no seat. */
+        default void shed() {}
     }
 
     private final BoxOffice office;
@@ -51,6 +54,7 @@ public final class MeteredClient {
     void hold(Order order, long intendedNanos, Receipt receipt) {
         Pending hold = begin(meter.beginHold(intendedNanos, receipt.cohort().audience()), Step.HOLD, order, receipt);
         if (hold != null) office.hold(order).whenComplete(hold);
+        else receipt.shed();
     }
 
     @Nullable
@@ -108,7 +112,9 @@ public final class MeteredClient {
             ledger.wrongAnswer("a " + step.label() + " with no rival got " + why);
         // After any other answer the append must not be in the log, and the audit holds the store to that.
         if (why instanceof AppendResult.Unknown || why instanceof Throwable) ledger.inDoubt(events);
-        call.unanswered(String.valueOf(why));
+        if (why instanceof AppendResult.Refused refused && refused.retryAfter().isPositive())
+            call.refusedWithRetryTime(why.toString());
+        else call.unanswered(String.valueOf(why));
     }
 
     /** One step of an order, until it has an {@link Outcome} or an {@link AppendResult}. */
@@ -158,6 +164,7 @@ public final class MeteredClient {
                     .map(event -> Event.of(type(), event.tags(), event.data()))
                     .toList();
             noAnswer(call, step, why, events);
+            if (step == Step.HOLD && why instanceof AppendResult.Refused) receipt.shed();
         }
 
         private String type() {

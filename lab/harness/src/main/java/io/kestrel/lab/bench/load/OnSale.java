@@ -61,6 +61,7 @@ public final class OnSale implements AutoCloseable {
     private final List<Phase> phases = new ArrayList<>();
     private final long startNanos;
     private volatile Catalogue catalogue;
+    private volatile double rate;
     private int hotShows;
     private boolean stopped;
 
@@ -75,6 +76,7 @@ public final class OnSale implements AutoCloseable {
             UnaryOperator<BoxOffice> office) {
         this.bed = bed;
         this.plan = plan;
+        rate = plan.rate();
         machines = bed.machines();
         share = machines.shareOfLoad();
         long ownSeed = plan.seed() + ((long) share.index() << Integer.SIZE);
@@ -141,6 +143,11 @@ public final class OnSale implements AutoCloseable {
     public void warmUp() {
         WarmUp.rehearseUntil(meter, startNanos + plan.warmUp().toNanos());
         bed.timeline().mark("warm");
+    }
+
+    /** From now on, in place of the plan's rate. */
+    public void offer(double perSecond) {
+        rate = perSecond;
     }
 
     public Phase measure(Duration time) {
@@ -238,6 +245,6 @@ public final class OnSale implements AutoCloseable {
     }
 
     private double rateAt(long nanos) {
-        return plan.rate() / share.count() * HEADROOM * WarmUp.share(nanos - startNanos, plan.warmUp());
+        return rate / share.count() * HEADROOM * WarmUp.share(nanos - startNanos, plan.warmUp());
     }
 }

@@ -197,6 +197,11 @@ final class Shoppers implements AutoCloseable {
         }
 
         @Override
+        public void shed() {
+            show.giveUp(seats);
+        }
+
+        @Override
         public Cohort cohort() {
             return cohort;
         }

@@ -73,16 +73,15 @@ public final class Meter {
         return endPhase();
     }
 
-    /** The same, and asks every process before and after how much it has allocated. None may be restarted meanwhile. */
+    /** The same, and asks every process before and after for its metrics. None may be restarted meanwhile. */
     public Phase measureCosts(Runnable course) {
-        Map<String, Double> before = processes.allocatedBytes();
+        Map<String, Map<String, Double>> before = processes.metrics();
         long committedBefore = committed();
         Phase phase = measure(course);
-        Map<String, Double> bytes = processes.allocatedBytes();
+        Map<String, Map<String, Double>> after = processes.metrics();
         phase.commitsOfAllocations.add(committed() - committedBefore);
-        bytes.keySet().retainAll(before.keySet());
-        bytes.replaceAll((name, after) -> after - before.getOrDefault(name, 0.0));
-        phase.allocatedBytes = bytes;
+        phase.nodeTimes = NodeTimes.between(before, after);
+        phase.allocatedBytes = phase.nodeTimes.allocatedBytes();
         return phase;
     }
 
@@ -199,6 +198,12 @@ public final class Meter {
             answeredIn.attempts.add(conflicts);
             refusals.increment();
             answered(sink.refusals(), System.nanoTime());
+        }
+
+        /** Nothing was appended, and the caller knows when to try again. That is still no final answer. */
+        public void refusedWithRetryTime(String reason) {
+            phase.refusedWithRetryTime.increment();
+            unanswered(reason);
         }
 
         public void unanswered(String reason) {

@@ -30,6 +30,7 @@ public final class Phase {
     final LongAdder open = new LongAdder();
     final LongAdder attempts = new LongAdder();
     final LongAdder declined = new LongAdder();
+    final LongAdder refusedWithRetryTime = new LongAdder();
     final LongAdder events = new LongAdder();
     final LongAdder committedInFirstSecond = new LongAdder();
     final Map<Step, LongAdder> commitsByKind = new EnumMap<>(Step.class);
@@ -39,6 +40,7 @@ public final class Phase {
     final LongAdder commitsOfAllocations = new LongAdder();
 
     Map<String, Double> allocatedBytes = Map.of();
+    NodeTimes nodeTimes = NodeTimes.NONE;
     Map<String, Double> cores = Map.of();
     List<Gaps.Pause> pauses = List.of();
     double busiestDriverThread;
@@ -139,6 +141,16 @@ public final class Phase {
         return otherBystanders.unanswered() + bystandersInRush.unanswered() + hotSales.unanswered();
     }
 
+    /** Those of the {@link #unanswered} that were told when to try again. */
+    public long refusedWithRetryTime() {
+        return refusedWithRetryTime.sum();
+    }
+
+    /** Empty unless the phase came from {@link Meter#measureCosts}. */
+    public NodeTimes nodeTimes() {
+        return nodeTimes;
+    }
+
     public long committed() {
         return commitsByKind.values().stream().mapToLong(LongAdder::sum).sum();
     }
@@ -196,7 +208,13 @@ public final class Phase {
 
     List<LongAdder> allCounts() {
         return Stream.concat(
-                        Stream.of(attempts, declined, events, committedInFirstSecond, commitsOfAllocations),
+                        Stream.of(
+                                attempts,
+                                declined,
+                                refusedWithRetryTime,
+                                events,
+                                committedInFirstSecond,
+                                commitsOfAllocations),
                         commitsByKind.values().stream())
                 .toList();
     }

@@ -21,6 +21,7 @@ public record PhaseExtract(
         @Nullable List<Gaps.Pause> pauses,
         Map<String, Double> cores,
         Map<String, Double> allocatedBytes,
+        NodeTimes nodeTimes,
         double busiestDriverThread) {
 
     /** @param toFirstNanos turns this machine's {@link System#nanoTime} into the first one's */
@@ -32,6 +33,7 @@ public record PhaseExtract(
                 hasLoad ? shift(phase.pauses, toFirstNanos) : null,
                 withNumberedDriver(phase.cores(), machine),
                 withNumberedDriver(phase.allocatedBytes, machine),
+                phase.nodeTimes,
                 phase.busiestDriverThread());
     }
 
@@ -45,6 +47,8 @@ public record PhaseExtract(
             allocatedBytes.putAll(extract.allocatedBytes);
             if (machine != own) extract.addTo(phase);
         }
+        phase.nodeTimes =
+                NodeTimes.ofAll(all.stream().map(PhaseExtract::nodeTimes).toList());
         phase.cores = cores;
         phase.allocatedBytes = allocatedBytes;
         List<Gaps.Pause> ofAll = all.stream()

@@ -14,7 +14,7 @@ public final class ProcessUse {
     public static final String DRIVER = "driver";
 
     private final Supplier<Map<String, Long>> pids;
-    private final Supplier<Map<String, Double>> allocatedByOthers;
+    private final Supplier<Map<String, Map<String, Double>>> metricsOfOthers;
     private final Map<Long, Double> secondsByPid = new HashMap<>();
     private final Map<String, Double> secondsByName = new TreeMap<>();
 
@@ -23,18 +23,18 @@ public final class ProcessUse {
         this(pids, Map::of);
     }
 
-    /** @param allocatedByOthers asks the other processes how many bytes they have allocated so far */
-    public ProcessUse(Supplier<Map<String, Long>> pids, Supplier<Map<String, Double>> allocatedByOthers) {
+    /** @param metricsOfOthers asks the other processes for what {@link NodeTimes#parse} keeps */
+    public ProcessUse(Supplier<Map<String, Long>> pids, Supplier<Map<String, Map<String, Double>>> metricsOfOthers) {
         this.pids = pids;
-        this.allocatedByOthers = allocatedByOthers;
+        this.metricsOfOthers = metricsOfOthers;
     }
 
-    /** The bytes that each has allocated on its heap so far. Blocks while they are asked. */
-    Map<String, Double> allocatedBytes() {
-        Map<String, Double> bytes = new TreeMap<>(allocatedByOthers.get());
+    /** What each has counted so far. Blocks while they are asked. */
+    Map<String, Map<String, Double>> metrics() {
+        Map<String, Map<String, Double>> metrics = new TreeMap<>(metricsOfOthers.get());
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-        bytes.put(DRIVER, (double) threads.getTotalThreadAllocatedBytes());
-        return bytes;
+        metrics.put(DRIVER, NodeTimes.allocated((double) threads.getTotalThreadAllocatedBytes()));
+        return metrics;
     }
 
     /** Of those that are running on this machine, the driver included. */

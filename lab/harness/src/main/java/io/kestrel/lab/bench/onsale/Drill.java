@@ -123,11 +123,11 @@ final class Drill {
         return switch (fault) {
             case KILL, FOLLOWER -> {
                 node.kill();
-                yield node::start;
+                yield () -> voters.startAgain(node);
             }
             case PLANNED, ROLLING -> {
                 node.stop();
-                yield node::start;
+                yield () -> voters.startAgain(node);
             }
             case PAUSE -> {
                 node.pause();
@@ -138,7 +138,7 @@ final class Drill {
                 yield () -> {
                     node.kill();
                     node.loseSeal();
-                    node.start();
+                    voters.startAgain(node);
                 };
             }
             case PARTITION -> proxies.cutOff(node);

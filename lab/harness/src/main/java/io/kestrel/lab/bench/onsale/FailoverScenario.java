@@ -108,6 +108,8 @@ public final class FailoverScenario implements Scenario {
             gaps.put(fault.label(), rounds.stream().map(Phase::longestGapMs).toList());
             double longest = worst(rounds, Phase::longestGapMs);
             report.target(Target.atMost("longest gap, " + fault.label() + " (ms)", longest, fault.longestGapMs));
+            double slow = worst(rounds, phase -> phase.slowSeconds(SLOW_MS));
+            report.target(Target.atMost("slow seconds, " + fault.label(), slow, fault == Fault.ZONE ? 3 : 1));
         });
         double committedPerSecond = all.stream().mapToLong(Phase::committed).sum() / seconds;
         Map<String, Double> cores = new TreeMap<>();
@@ -145,7 +147,6 @@ public final class FailoverScenario implements Scenario {
                 .figure("electionsWithoutFault", elections)
                 .summary("longest gap, ms: " + Numbers.describe(worstByFault(phases, Phase::longestGapMs)))
                 .summary("slow seconds: " + Numbers.describe(worstByFault(phases, phase -> phase.slowSeconds(SLOW_MS))))
-                .target(Target.atMost("slow seconds after commits resume", slowSeconds, 1))
                 .target(Target.atMost("elections without a fault", (double) elections, 0))
                 .target(Target.atMost("calls with no answer", (double) unanswered, 0));
     }

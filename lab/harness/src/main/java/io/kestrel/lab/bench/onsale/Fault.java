@@ -5,7 +5,7 @@ import java.util.Locale;
 /** What the failover scenario does to the cluster. Each is a member of {@code longestGapMs}. */
 public enum Fault {
     /** SIGKILL to the leader, which is then restarted. */
-    KILL(150),
+    KILL(50),
     /** SIGSTOP to the leader, then SIGCONT. */
     PAUSE(800),
     /** The leader runs on, but nothing reaches it or leaves it: not from its peers, and not from clients. */

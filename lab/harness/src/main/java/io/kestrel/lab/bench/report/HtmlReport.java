@@ -31,6 +31,7 @@ public final class HtmlReport {
         report.curves().forEach(html::plot);
         if (report.auditPassed()) new LinkedHashMap<>(timelines).reversed().forEach(html::plots);
         html.figures(report.figures());
+        report.lostNodes().stream().filter(LostNode::asked).forEach(html::lost);
         return html.page.append("</html>\n").toString();
     }
 
@@ -42,6 +43,7 @@ public final class HtmlReport {
         String title = "Kestrel bench " + escape(report.scenario());
         page.append("<!doctype html>\n<html lang=en><meta charset=utf-8><title>%s</title><style>%s</style>\n"
                 .formatted(title, STYLE));
+        report.lostUnasked().forEach(this::lost);
         page.append("<h1>%s</h1><p>Seed %s. %s processors, Java %s. Audit: %s</p>\n"
                 .formatted(
                         title,
@@ -51,6 +53,10 @@ public final class HtmlReport {
                         report.auditPassed() ? "<span class=good>ok</span>" : "<span class=bad>failed</span>"));
         for (String violation : report.violations()) page.append("<p class=bad>%s</p>\n".formatted(escape(violation)));
         for (String note : report.notes()) page.append("<p>%s</p>\n".formatted(escape(note)));
+    }
+
+    private void lost(LostNode node) {
+        page.append("<pre%s>%s</pre>\n".formatted(node.asked() ? "" : " class=bad", escape(node.describe())));
     }
 
     private void targets(List<Target> targets) {

@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The outcome of one run. If its audit failed, it shows the violations and no figures. */
 public final class Report {
@@ -30,6 +32,7 @@ public final class Report {
     private final List<String> notes = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
     private final List<String> summary = new ArrayList<>();
+    private final List<LostNode> lost = new CopyOnWriteArrayList<>();
     private boolean audited;
 
     public Report(String scenario, long seed) {
@@ -85,8 +88,21 @@ public final class Report {
         return this;
     }
 
+    /** From any thread. One that ended by itself fails the run. */
+    public void lost(LostNode node) {
+        lost.add(node);
+    }
+
+    public List<LostNode> lostNodes() {
+        return List.copyOf(lost);
+    }
+
+    public List<LostNode> lostUnasked() {
+        return lost.stream().filter(node -> !node.asked()).toList();
+    }
+
     public boolean auditPassed() {
-        return audited && violations.isEmpty();
+        return audited && violations.isEmpty() && lostUnasked().isEmpty();
     }
 
     public String scenario() {
@@ -114,10 +130,12 @@ public final class Report {
     }
 
     public String toText() {
-        var text = new StringBuilder(
-                "%n%s, seed %s: audit %s%n".formatted(scenario, seed, auditPassed() ? "ok" : "FAILED"));
+        var text = new StringBuilder();
+        for (LostNode node : lostUnasked()) text.append("%nLOST: %s%n".formatted(node.describe()));
+        text.append("%n%s, seed %s: audit %s%n".formatted(scenario, seed, auditPassed() ? "ok" : "FAILED"));
         for (String violation : violations()) text.append("  %s%n".formatted(violation));
         figures().forEach((name, value) -> text.append("  %-26s %s%n".formatted(name, Numbers.describe(value))));
+        for (LostNode node : lost) text.append("  %s%n".formatted(node.headline()));
         for (Table table : tables()) text.append(System.lineSeparator()).append(table.toText());
         if (!targets().isEmpty()) text.append("%nTargets%n".formatted());
         for (Target target : targets()) {
@@ -135,7 +153,13 @@ public final class Report {
     }
 
     public JsonNode toJson() {
-        ObjectNode json = JSON.objectNode().put("scenario", scenario).put("seed", seed);
+        ObjectNode json = JSON.objectNode();
+        if (!lostUnasked().isEmpty())
+            json.set(
+                    "lostUnasked",
+                    json(lostUnasked().stream().map(LostNode::node).toList()));
+        json.put("scenario", scenario).put("seed", seed);
+        if (!lost.isEmpty()) json.set("lostNodes", new ObjectMapper().valueToTree(lost));
         if (!auditPassed()) return json.put("audit", "failed").set("violations", json(violations()));
         json.put("audit", "ok");
         figures.forEach((name, value) -> json.set(name, json(value)));

@@ -75,8 +75,9 @@ public final class CatchUpScenario implements Scenario {
             LocalNode away = cluster.nodes().getLast();
             List<LocalNode> present =
                     cluster.allBut(away).stream().filter(voters::isHere).toList();
-            if (!empty && voters.isHere(away)) Past.give(cluster, List.of(away), plan, dataBytes, 0, run::say);
-            if (!present.isEmpty()) Past.give(cluster, present, plan, dataBytes, missed, run::say);
+            Past past = Past.of(cluster, plan, dataBytes).inFormat(options.entryFormat());
+            if (!empty && voters.isHere(away)) past.give(List.of(away), 0, run::say);
+            if (!present.isEmpty()) past.give(present, missed, run::say);
             PageCache.writeBack(cluster.dir());
             PlainCopy plain = empty ? PlainCopy.of(cluster.nodes().getFirst().dataDir(), cluster.dir()) : null;
             if (!present.stream().allMatch(node -> PageCache.evict(node.dataDir()))) {

@@ -53,15 +53,15 @@ public record Episodes(
             if (voters.cluster().nodes().size() > 1) voters.leaderStatus();
         });
         Return[] back = new Return[1];
-        Phase newLeader = sale.measure(
-                () -> back[0] = machines.on(voters.machineOf(leader), () -> restart(leader, each), Return.class));
+        Phase newLeader = sale.measure(() ->
+                back[0] = machines.on(voters.machineOf(leader), () -> restart(voters, leader, each), Return.class));
         return new Episodes(duringScan, scanRate[0], newLeader, back[0].readySeconds, back[0].votesSeconds);
     }
 
-    private static Return restart(LocalNode node, Duration atLeast) {
+    private static Return restart(Deployment voters, LocalNode node, Duration atLeast) {
         long start = System.nanoTime();
         Map<String, Double> seconds = new HashMap<>();
-        node.start();
+        voters.startAgain(node);
         Pacer.await(
                 () -> {
                     node.status().ifPresent(status -> {

@@ -96,7 +96,9 @@ public final class HistoryScenario implements Scenario {
             LocalCluster cluster = voters.cluster();
             long head = voters.here().isEmpty()
                     ? 0
-                    : Past.give(cluster, voters.here(), plan, PAST_DATA_BYTES, size, run::say);
+                    : Past.of(cluster, plan, PAST_DATA_BYTES)
+                            .inFormat(run.options().entryFormat())
+                            .give(voters.here(), size, run::say);
             Path folder = cluster.nodes().getFirst().dataDir();
             FolderSize before = run.machines().on(0, () -> FolderSize.of(folder, head), FolderSize.class);
             PageCache.writeBack(cluster.dir());

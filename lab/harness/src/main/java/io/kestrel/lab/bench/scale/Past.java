@@ -45,8 +45,9 @@ import java.util.stream.IntStream;
  * is several times faster than appending. The same past always gives the same log.
  *
  * @param founders peer addresses by node id
+ * @param entryFormat the newest that the voters read
  */
-public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
+public record Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes, int entryFormat) {
     private static final long TERM = 1;
     private static final long START_MILLIS =
             Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
@@ -56,6 +57,14 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
     private static final int BATCHES_PER_WRITE = 256;
     private static final int WRITES_AHEAD = 8;
     private static final long UNLIMITED_BYTES_PER_SECOND = 4L << 30;
+
+    public Past(String cluster, Map<String, String> founders, OnSalePlan plan, int dataBytes) {
+        this(cluster, founders, plan, dataBytes, EntryFormat.NEWEST);
+    }
+
+    public Past inFormat(int format) {
+        return new Past(cluster, founders, plan, dataBytes, format);
+    }
 
     /** Gives each of {@code nodes}, which have never run, at least this many events. Returns the head. */
     public static long give(
@@ -148,7 +157,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
         files.saveVote(new Vote(TERM, node));
         // As founders do. Otherwise limits would be refused until every voter, the absent one too, had shown its
         // release.
-        FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(EntryFormat.NEWEST);
+        FormatFile.inspect(folder, entryFormat).raiseTo(entryFormat);
         try (SegmentLog log = SegmentLog.open(folder.resolve("log"), LogOptions.defaults())) {
             files.saveCheckpoint(
                     new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of(), Map.of()));

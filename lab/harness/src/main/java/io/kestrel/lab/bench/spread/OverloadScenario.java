@@ -103,7 +103,7 @@ public final class OverloadScenario implements Scenario {
             double peakOfTheRest = peak(half.dividedBy(5), length);
             rush.close();
             meter.awaitIdle(TIMEOUT);
-            leader.start();
+            bed.voters().startAgain(leader);
 
             // The median, since one slow second among the calm ones would make any recovery look quick.
             double normalMs = calm.stream()

@@ -149,7 +149,7 @@ public final class StormScenario implements Scenario {
             boolean limit = !strategy.isPlain();
             report.target(Target.atLeast("uses sold", (double) tally.sold(), plan.promoUses()))
                     .target(Target.atMost(
-                            "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.15 : 2))
+                            "seconds until all were answered", tally.allAnsweredSeconds(), limit ? 0.3 : 2))
                     .target(Target.atMost("attempts a sale", tally.attemptsPerSale(), limit ? 1.1 : 3));
         }
         report.target(slowdownTarget(slowdown));

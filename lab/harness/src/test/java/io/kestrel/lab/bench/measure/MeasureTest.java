@@ -150,6 +150,17 @@ class MeasureTest {
     }
 
     @Test
+    void aTimeToRetryIsCountedApartButIsStillInfinitelySlow() {
+        begin(System.nanoTime(), false).refusedWithRetryTime("overloaded");
+        begin(System.nanoTime(), false).unanswered("silence");
+        Phase phase = meter.endPhase();
+
+        assertThat(phase.refusedWithRetryTime()).isOne();
+        assertThat(phase.unanswered()).isEqualTo(2);
+        assertThat(phase.bystanders().percentileMs(1)).isInfinite();
+    }
+
+    @Test
     void aGapThatIsStillOpenCounts() {
         var gaps = new Gaps(0);
         gaps.committed(5 * MILLI);

@@ -36,6 +36,22 @@ class ReportTest {
     }
 
     @Test
+    void aNodeThatEndedByItselfComesFirstAndFailsTheRun() {
+        report.audited(List.of()).lost(new LostNode("n1", 137, true, List.of("leading")));
+        assertThat(report.auditPassed()).isTrue();
+
+        report.lost(new LostNode("n2", 3, false, List.of("<out of memory>")));
+
+        assertThat(report.auditPassed()).isFalse();
+        assertThat(report.toText().strip())
+                .startsWith("LOST: n2 ended by itself, with exit code 3")
+                .contains("<out of memory>", "n1 was ended on purpose, with exit code 137");
+        assertThat(report.toJson().toString()).startsWith("{\"lostUnasked\":[\"n2\"]");
+        assertThat(report.toJson().at("/lostNodes/0/lastLines/0").asText()).isEqualTo("leading");
+        assertThat(HtmlReport.render(report, Map.of())).containsSubsequence("&lt;out of memory&gt;", "<h1>", "leading");
+    }
+
+    @Test
     void aRunWithNoAuditDoesNotPass() {
         assertThat(report.auditPassed()).isFalse();
     }
