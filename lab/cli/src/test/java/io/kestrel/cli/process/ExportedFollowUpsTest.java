@@ -163,6 +163,24 @@ class ExportedFollowUpsTest extends RealProcessTest {
         assertThat(importing(end)).contains("with hash").isEqualTo(once);
     }
 
+    @Test
+    void aLaterRunSettlesOneThatAnEarlierRunLeftDeclined() throws IOException {
+        String declined = """
+                {"type":"Held","timestamp":"2024-05-17T09:30:00Z","key":"k","followUp":{"afterMillis":1,"events":[{"type":"Released"}]}}
+                {"followUpEnded":1,"outcome":"declined","reason":"by a rule"}
+                {"type":"Released","timestamp":"2024-05-17T09:31:00Z"}
+                """;
+        Path first = Files.writeString(dir.resolve("first"), declined);
+        Path whole = Files.writeString(dir.resolve("whole"), declined + """
+                {"followUpEnded":1,"outcome":"retried"}
+                """);
+
+        foundOn(List.of("--expect=2", "--no-rules"), first, whole, whole);
+
+        assertThat(kestrel("follow-up", "retry", "1").succeeded().out()).contains("An earlier retry");
+        assertThat(client().count(Query.ofTypes("Released"))).isEqualTo(1);
+    }
+
     private void foundOn(Path... sources) {
         foundOn(List.of(), sources);
     }

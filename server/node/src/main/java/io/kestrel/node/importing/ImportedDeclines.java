@@ -36,6 +36,11 @@ final class ImportedDeclines {
         log.accept(counts.setting());
     }
 
+    /** An earlier release made no rows of its declines. */
+    boolean mayBeUnsettled(long position, long declined) {
+        return unsettled.containsKey(position) || counts.listed() < declined;
+    }
+
     /** @param declined how many the log has ever declined */
     void settle(FollowUpEnded settlement, long declined, Consumer<ControlRecord> log) {
         long position = settlement.turn().position();

@@ -59,8 +59,14 @@ final class ImportedFollowUps {
         log.accept(totals.setting());
     }
 
-    boolean isPending(long position) {
-        return pending.containsKey(position);
+    /** False if an earlier run has taken this end. */
+    boolean mayLack(long position, Outcome outcome) {
+        return pending.containsKey(position)
+                || (settles(outcome) && declines.mayBeUnsettled(position, totals.declined()));
+    }
+
+    private static boolean settles(Outcome outcome) {
+        return outcome == Outcome.RETRIED || outcome == Outcome.DISMISSED;
     }
 
     int pending() {
@@ -68,7 +74,7 @@ final class ImportedFollowUps {
     }
 
     void end(ControlRecord.FollowUpEnded end, Consumer<ControlRecord> log) {
-        if (end.outcome() == Outcome.RETRIED || end.outcome() == Outcome.DISMISSED) {
+        if (settles(end.outcome())) {
             declines.settle(end, totals.declined(), log);
             return;
         }

@@ -411,7 +411,7 @@ public final class Importer implements AutoCloseable {
     private void endFollowUp(SourceLine.FollowUpEnd end) {
         requireNoOpenAppend("followUpEnded");
         sawARecord = true;
-        if (followUps.isPending(end.position()) || position > held || end.position() > held)
+        if (followUps.mayLack(end.position(), end.outcome()) || position > held || end.position() > held)
             takeRecord(SourceRecord.endOfFollowUp(end.position(), end.outcome(), end.reason()));
     }
 
