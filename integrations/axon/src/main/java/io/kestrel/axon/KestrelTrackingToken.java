@@ -101,7 +101,10 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     /** @throws EventStoreException if the two histories have no fork point, or this token may not carry on without a reset */
     @Override
     public boolean covers(@Nullable TrackingToken other) {
-        if (!(other instanceof KestrelTrackingToken token) || token.history.equals(history)) return super.covers(other);
+        if (!(other instanceof KestrelTrackingToken token)) return super.covers(other);
+        if (token.history.equals(history))
+            return withForksOf(token).getGlobalIndex()
+                    >= token.withForksOf(this).getGlobalIndex();
         if (Math.min(place, token.place) <= 0 || (ancestry == null && token.ancestry == null))
             return place >= token.place;
         if (placeOf(token).orElse(null) instanceof Long theirs) return place >= theirs;
@@ -127,6 +130,13 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
                         && !frame.getMethodName().equals("covers")));
     }
 
+    /** One that was made by hand has no forks, and so knows only its cursor or only its position. */
+    private KestrelTrackingToken withForksOf(KestrelTrackingToken other) {
+        return forks.isEmpty() && !other.forks.isEmpty() && history.equals(other.history)
+                ? new KestrelTrackingToken(history, getGlobalIndex(), term, other.forks, ancestry, furthest)
+                : this;
+    }
+
     /** How far into this token's history the reader of a related history's token has seen. */
     private Optional<Long> placeOf(KestrelTrackingToken other) {
         if (ancestry == null) return Optional.empty();
@@ -149,8 +159,10 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     public TrackingToken lowerBound(TrackingToken other) {
         if (!(other instanceof KestrelTrackingToken token)) return super.lowerBound(other);
         Map<UUID, KestrelTrackingToken> both = new HashMap<>(checkpoints());
-        token.checkpoints().forEach((id, theirs) -> both.merge(id, theirs, maxBy(naturalOrder())));
-        KestrelTrackingToken lower = token.place < place ? token : this;
+        token.checkpoints().forEach((id, checkpoint) -> both.merge(id, checkpoint, maxBy(naturalOrder())));
+        KestrelTrackingToken own = withForksOf(token);
+        KestrelTrackingToken theirs = token.withForksOf(this);
+        KestrelTrackingToken lower = theirs.place < own.place ? theirs : own;
         return new KestrelTrackingToken(
                 lower.history, lower.place, lower.term, lower.forks, lower.ancestry, Map.copyOf(both));
     }
@@ -158,9 +170,9 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
     /** Axon moves each half of a merged segment on by this. A half that is further only by what was lost must not stay behind. */
     @Override
     public TrackingToken upperBound(TrackingToken other) {
-        if (!(other instanceof KestrelTrackingToken token) || token.history.equals(history))
-            return super.upperBound(other);
+        if (!(other instanceof KestrelTrackingToken token)) return super.upperBound(other);
         if (!covers(token)) return token;
+        if (token.history.equals(history)) return this;
         long kept = token.placeOf(this).orElse(place);
         return kept < place
                 ? new KestrelTrackingToken(token.history, kept, 0, token.forks, token.ancestry, null)
