@@ -29,5 +29,6 @@ how many times the flushed bytes were written again. A column is the threads, an
 
 So merges write 5 to 22% more, and a look-up asks fewer runs when they are slow. A bound of 32 tables writes less, but such a merge would hold level 0
 for about seven minutes at a busy node's pace. The first guess, a quarter, was the dearest.
+On a log fifty times as long, [an independent check](../check-of-follow-ups.md#merges) found 10 to 56% more.
 
 **Test.** `MergePlanTest` failed in all four cases before.
