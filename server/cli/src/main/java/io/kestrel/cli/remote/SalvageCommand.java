@@ -3,8 +3,10 @@ package io.kestrel.cli.remote;
 import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.common.Output;
+import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.repair.LogSalvage;
 import io.kestrel.log.segment.SetAsideFile;
 import io.kestrel.node.heal.FolderCheck;
@@ -95,8 +97,8 @@ public final class SalvageCommand implements Callable<Integer> {
     }
 
     private void printAll() throws IOException {
-        var lines = new HistoryLines(after, false, output);
         boolean isFolder = Files.isDirectory(path);
+        var lines = new HistoryLines(after, isFolder && numbersEvents(), output);
         Consumer<Batch> print = batch -> {
             if (last != null || isFolder) noteAGapBefore(batch);
             else output.note("It follows the batch with the hash " + batch.previousHash() + ".");
@@ -117,6 +119,15 @@ public final class SalvageCommand implements Callable<Integer> {
         problems.forEach(problem -> output.note("problem: " + problem));
         output.note("Printed %,d events and %,d other records. The last ones may never have been acknowledged."
                 .formatted(lines.events(), lines.records()));
+    }
+
+    private boolean numbersEvents() {
+        try {
+            return FormatFile.inspect(path, EntryFormat.NEWEST).format() >= EntryFormat.ELAPSED_TIME;
+        } catch (RuntimeException _) {
+            // Nothing that is wrong with another file may keep the log from being read.
+            return false;
+        }
     }
 
     private void readFolder(Consumer<Batch> print) throws IOException {
