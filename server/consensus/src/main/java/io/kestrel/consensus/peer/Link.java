@@ -14,6 +14,9 @@ import java.util.function.LongPredicate;
 /** One connection, and the thread that reads it. Senders write to it themselves, through its {@link Outbox}. */
 final class Link {
     private static final int BUFFER_BYTES = 32 << 10;
+    /** The first tick may come just after the peer was heard. */
+    private static final int STALLED_TICKS = 2;
+
     /** Room for a leader's usual requests. */
     private static final int MOST_LENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 32 << 10, 1 << 20);
 
@@ -129,6 +132,14 @@ final class Link {
 
     boolean hasMissedAPing() {
         return silentTicks.get() > pingTicks() + pingTicks() / 4;
+    }
+
+    /**
+     * For a connection that waits for an answer. Once a full queue on this machine has dropped its packets, TCP tries again only after
+     * pauses that double, while other connections keep that queue full. Each write makes it try at once.
+     */
+    void pingIfStalled() {
+        if (silentTicks.get() >= STALLED_TICKS) outbox.offer(Frame.PING);
     }
 
     void tick() {

@@ -42,6 +42,7 @@ final class OutboundConnection {
     private volatile long usedNanos = System.nanoTime();
     private volatile @Nullable InetSocketAddress host;
     private volatile @Nullable Member peer;
+    private volatile boolean carriesEntries;
     private volatile long failedNanos;
     private volatile @Nullable String failure;
 
@@ -88,6 +89,7 @@ final class OutboundConnection {
                         .daemon()
                         .name("peer-name-" + address)
                         .start(() -> closeOnceTheNameLeadsElsewhere(hosts, to));
+            carriesEntries = own.lane() == PeerNetwork.Lane.ENTRIES;
             link.run(this::receive, false, id -> !(calls.get(id) instanceof Call call) || call.takesTurn);
         } catch (IOException | RuntimeException e) {
             close(Objects.requireNonNullElse(e.getMessage(), "the connection is closed"));
@@ -166,6 +168,7 @@ final class OutboundConnection {
 
     void tick(long nowNanos) {
         link.tick();
+        if (carriesEntries && !calls.isEmpty()) link.pingIfStalled();
         calls.forEach((id, call) -> {
             if (nowNanos - call.deadlineNanos > 0) abandon(id, "no answer in time");
         });
