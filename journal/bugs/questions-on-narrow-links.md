@@ -22,3 +22,5 @@ it goes to both voters, so on a full link each append crosses four times, not tw
 So the earlier release loses a leader now and then too, and a window ends that. But a fixed one, by arithmetic, holds voters that are 30 ms apart to about 1 MB a second. One that follows the
 delay would also close where cores are short, and one that follows the log's stalls would close after the first election. Neither was built. A fix needs a window that tells a narrow link
 from a slow voter, or questions without the events' data.
+
+[What was built since](FIX20-full-links-unseat-leaders.md) leaves that data out.

@@ -10,7 +10,6 @@ import io.kestrel.consensus.peer.PeerOptions;
 import io.kestrel.log.io.PendingReads;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
-import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Member;
@@ -36,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,7 +143,7 @@ class UnfitLeaderTest {
         for (KestrelNode follower : nodes) {
             if (!follower.equals(sick)) loseLargeQuestionsTo(follower);
         }
-        Group large = Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[30_000]))));
+        Group large = withTagsOf(30_000);
 
         await(() -> {
             sellThrough(sick);
@@ -162,7 +162,7 @@ class UnfitLeaderTest {
         for (KestrelNode follower : nodes) {
             if (!follower.equals(sick)) loseLargeQuestionsTo(follower);
         }
-        Group small = Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[1000]))));
+        Group small = withTagsOf(1000);
 
         await(() -> {
             List<CompletableFuture<List<AppendResult>>> crowd = new ArrayList<>();
@@ -181,7 +181,7 @@ class UnfitLeaderTest {
         for (KestrelNode follower : nodes) {
             if (!follower.equals(sick)) loseLargeQuestionsTo(follower);
         }
-        Group large = Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[30_000]))));
+        Group large = withTagsOf(30_000);
 
         sick.store().append(large, Caller.within(2, Duration.ofSeconds(3))).join();
 
@@ -201,12 +201,21 @@ class UnfitLeaderTest {
         KestrelNode leader = leader();
         List<CompletableFuture<List<AppendResult>>> crowd = new ArrayList<>();
         for (int buyer = 0; buyer < 10; buyer++) {
-            Group small = Group.of(Append.of(Event.of("Seen").withData(Data.wrap(new byte[200]))));
+            Group small = withTagsOf(200);
             crowd.add(leader.store().append(small, Caller.within(buyer, Duration.ofSeconds(3))));
         }
         crowd.forEach(CompletableFuture::join);
 
         assertThat(lostQuestions).isEmpty();
+    }
+
+    /** A question carries an event's tags, but not its data. */
+    private static Group withTagsOf(int bytes) {
+        int each = Math.min(bytes, 1000);
+        String[] tags = IntStream.range(0, bytes / each)
+                .mapToObj(tag -> ("%" + each + "d").formatted(tag))
+                .toArray(String[]::new);
+        return Group.of(Append.of(Event.of("Sold", tags)));
     }
 
     private void loseLargeQuestionsTo(KestrelNode voter) throws ReflectiveOperationException {

@@ -90,9 +90,13 @@ final class ProtoWriter {
 
     /** Fields that are encoded already. */
     void raw(byte[] fields) {
-        reserve(fields.length);
-        System.arraycopy(fields, 0, bytes, size, fields.length);
-        size += fields.length;
+        raw(fields, 0, fields.length);
+    }
+
+    void raw(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
     }
 
     /** Opens a nested message. Pass the result to {@link #end}. */

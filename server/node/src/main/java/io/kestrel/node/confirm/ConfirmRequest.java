@@ -24,6 +24,7 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
     private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
     private static final int PART_HEADER_BYTES = 3 * Long.BYTES + 1 + Integer.BYTES;
 
+    /** @param body a group or a lone append, whose events may lack their data and metadata */
     public record Part(long client, long nanosLeft, long asOf, boolean isLone, ByteBuffer body) {}
 
     /** Asks for a sign of life. It is padded, so that it fails where only small packets pass, with bytes that do not compress. */

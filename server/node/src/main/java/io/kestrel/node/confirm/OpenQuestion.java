@@ -3,6 +3,7 @@ package io.kestrel.node.confirm;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
+import io.kestrel.protocol.direct.BareGroup;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.FindingsDigest;
 import io.kestrel.sequencer.Waitlist;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class OpenQuestion {
     /** A larger group is not laid out on the thread of a connection. */
     private static final int MOST_QUICK_BYTES = 16 << 10;
+
+    /** A smaller group is not worth a copy. */
+    private static final int LEAST_STRIPPED_BYTES = 256;
 
     /** Until the others are asked too. Many round trips, and little beside a client's timeout. */
     private static final long QUICK_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -53,7 +57,8 @@ final class OpenQuestion {
     /** Of the largest call that it needs or has gone out in. Small questions travel in bundles. */
     int callBytes;
 
-    private final FlatGroup group;
+    private final ByteBuffer body;
+    private final boolean isLone;
     private final long asOf;
     private final FindingsDigest digest;
     private final @Nullable RuleSet rules;
@@ -61,24 +66,32 @@ final class OpenQuestion {
 
     OpenQuestion(Findings findings, Waitlist waitlist, Caller caller) {
         this.waitlist = waitlist;
-        this.group = findings.group();
+        this.body = bodyOf(findings.group());
+        this.isLone = findings.group().isLone();
         this.asOf = findings.asOf();
         this.digest = findings.digest();
         this.rules = findings.rules();
         this.caller = caller;
-        this.isQuick = group.length() <= MOST_QUICK_BYTES;
-        this.callBytes = group.length();
+        this.isQuick = bytes() <= MOST_QUICK_BYTES;
+        this.callBytes = bytes();
+    }
+
+    /** Nobody is charged for a copy without the events' data, so one is made only if it is small beside the group. */
+    private static ByteBuffer bodyOf(FlatGroup group) {
+        ByteBuffer whole = ByteBuffer.wrap(group.bytes(), group.offset(), group.length());
+        if (group.length() < LEAST_STRIPPED_BYTES) return whole;
+        int mostBytes = Math.clamp(MOST_QUICK_BYTES, group.length() / 8, group.length() / 2);
+        return BareGroup.of(whole, group.isLone(), mostBytes);
     }
 
     int bytes() {
-        return group.length();
+        return body.remaining();
     }
 
     ConfirmRequest.Part toPart(long nowNanos) {
         long nanosLeft =
                 Math.min(caller.deadlineNanos() - nowNanos, Math.max(LEAST_ATTEMPT_NANOS, nowNanos - openedNanos));
-        ByteBuffer body = ByteBuffer.wrap(group.bytes(), group.offset(), group.length());
-        return new ConfirmRequest.Part(caller.client(), nanosLeft, asOf, group.isLone(), body);
+        return new ConfirmRequest.Part(caller.client(), nanosLeft, asOf, isLone, body.duplicate());
     }
 
     boolean isOverdue(long nowNanos) {

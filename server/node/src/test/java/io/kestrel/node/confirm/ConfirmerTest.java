@@ -61,6 +61,16 @@ class ConfirmerTest {
         }
     }
 
+    @Test
+    void aQuestionLeavesOutTheEventsData() {
+        for (int dataBytes : List.of(300, 4000, 1_000_000)) {
+            OpenQuestion question =
+                    question(MODEST, Event.of("Sold", "seat:1").withData(Data.wrap(new byte[dataBytes])));
+
+            assertThat(question.toPart(System.nanoTime()).body().remaining()).isLessThan(100);
+        }
+    }
+
     /** Requests to another machine are compressed. */
     @Test
     void aLargeProbeStaysLargeOnTheWire() throws IOException {
@@ -82,14 +92,17 @@ class ConfirmerTest {
     }
 
     private static OpenQuestion question(long client, boolean isQuick) {
-        var emptyLog = (History)
-                Proxy.newProxyInstance(History.class.getClassLoader(), new Class<?>[] {History.class}, (_, _, _) -> 0L);
-        var findings =
-                new Findings(FlatGroup.of(Group.of(Append.of(Event.of("Sold").withData(Data.wrap(new byte[1000]))))));
-        var question = new OpenQuestion(
-                findings.advance(emptyLog, RuleSet.EMPTY), new Waitlist(), Caller.within(client, Duration.ofHours(1)));
+        OpenQuestion question = question(client, Event.of("Sold", "t".repeat(1000)));
         question.isQuick = isQuick;
         return question;
+    }
+
+    private static OpenQuestion question(long client, Event event) {
+        var emptyLog = (History)
+                Proxy.newProxyInstance(History.class.getClassLoader(), new Class<?>[] {History.class}, (_, _, _) -> 0L);
+        var findings = new Findings(FlatGroup.of(Group.of(Append.of(event))));
+        return new OpenQuestion(
+                findings.advance(emptyLog, RuleSet.EMPTY), new Waitlist(), Caller.within(client, Duration.ofHours(1)));
     }
 
     private static PeerNetwork open(String id, ClaimedPorts ports) {
