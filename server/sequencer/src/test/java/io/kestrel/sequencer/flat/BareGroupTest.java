@@ -40,7 +40,7 @@ class BareGroupTest {
 
             assertThat(group).isEqualTo(GroupBytes.of(group(event -> event)));
             assertThat(lone).isEqualTo(bytesOf(sale(event -> event)));
-            assertThat(FlatGroup.read(group.array(), 0, group.remaining(), false)
+            assertThat(FlatGroup.read(group.array(), group.arrayOffset(), group.remaining(), false)
                             .members())
                     .isEqualTo(2);
         }
