@@ -15,7 +15,8 @@ It covers FIX15, FIX18 and FIX19. The machine was busy, so times are rough.
 | Tried, on real processes | Result |
 |---|---|
 | 4,800 declined releases. For each, two retries raced with a dismissal, a payment or another fan's hold, through any node. Beside them ran 11,176 other holds, while the leader was killed 10 times and frozen 5 times. | No release landed twice, or after a later event with its tags. Each answer agreed with the log. Every node counted the 1,026 that the log left unsettled. |
-| That log's export, imported whole, and cut at six settlements and resumed | The same hash |
+| The same after the fixes, with 5,670 releases, and a read replica among the nodes that were asked | The same |
+| The first log's export, imported whole, and cut at six settlements and resumed | The same hash |
 | A retry through a follower, with 10,000 tags and 1,000 items in `unless` | Overtaken by an event on its last tag, and committed when forced |
 | Declines by `e82adefd`, then by this build at format 5, then by `e82adefd` again, and then format 6 | `e82adefd` verified, exported and backed up the log. All were listed and retried. |
 | A follow-up of 22 MB that `e82adefd` took, on three voters of 128 MiB | It waited with a warning, and they went on committing. It fired 25 s after one voter had 512 MiB. |
@@ -57,5 +58,7 @@ as the guide says, and asks for more on the two new routes. All are as strict as
 
 ## Not tried
 
-Millions of pending holds, a check at the peak rate of appends, a scoped token on a running node, a read replica as the node that is asked, and a restore or promotion
+Millions of pending holds, a check at the peak rate of appends, a scoped token on a running node, and a restore or promotion
 between retries. A follow-up that is postponed during a check may, by reading, be counted twice, which can only name one too many.
+
+`followup-costly-one-never-ends-under-load` gave no verdict in three runs on a busy machine, since an append of its set-up ran out of time. `e82adefd` did the same there.
