@@ -94,14 +94,17 @@ final class NodeHistory {
     /** Empty unless the node answers, has kept that cursor, and soon shows that it has reached it. */
     Optional<Position> positionOf(long cursor) {
         if (!Cursors.isBeyondPositions(cursor)) return Optional.of(Position.of(cursor));
-        var found = new AtomicReference<Optional<Position>>(Optional.empty());
+        var found = new AtomicReference<@Nullable Position>();
         Patience.within(AGE_OF_A_STATUS, () -> {
             NodeStatus status = refresh().exceptionally(_ -> null).join();
             if (status == null || !status.ready()) return true;
-            found.set(Cursors.of(status).find(cursor).filter(at -> !at.isAfter(status.head())));
-            return found.get().isPresent();
+            found.set(Cursors.of(status)
+                    .find(cursor)
+                    .filter(at -> !at.isAfter(status.head()))
+                    .orElse(null));
+            return found.get() != null;
         });
-        return found.get();
+        return Optional.ofNullable(found.get());
     }
 
     /** By the histories that the node has shown. The last answers before all nodes die are those that the run most needs to check. */
