@@ -17,7 +17,7 @@ parked messages, the card says how many it does not list, and a query that finds
 missing field, as any program would. And the alerts' test first failed for the old and the new rules alike, since promtool 2.42 needs each test to name its interval.
 
 **What is left.** Of a fleet of over eight replicas, voters meet eight at a time. One that dies before it has been drawn is missed only by the count, and
-none has a row. A strict consumer that has outgrown its share has a `position` that stands still, so its lag in seconds is too high.
+none has a row. [An independent check](../check-of-consumers.md) mended the lag of a strict consumer that has outgrown its share.
 
 **Tests.** `LagCounterTest`, `KnownReplicasTest`, `ViewReportsTest`, `ConsoleTest` in Chromium, `test_retries.py`, and `AlertsTest`, which has promtool evaluate the rules.
 

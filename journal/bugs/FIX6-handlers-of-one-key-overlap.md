@@ -20,8 +20,9 @@ A busy worker's ended lease is still ignored. Its acknowledgement often overtake
 | **Both** | Chosen. The reserve makes refusals rare, and the report makes them safe. |
 | Let each report stop the clock for two seconds | A worker whose calls fail only every ten seconds would still be taken for dead. |
 
-The report names no worker, since a call that was refused has not been read. So a token that may append can keep dead workers' keys
-by sending confirmations that fail. It could already hold messages. A node that is not ready reports nothing, and nor does any before entry format 6,
+The report names no worker, since a call that was refused has not been read. It names the types that the call's token reads, and counts only
+in the consumers that this token may work for, whose messages it could hold anyway. At first it counted in all, which
+[an independent check](../check-of-consumers.md) found. A node that is not ready reports nothing, and nor does any before entry format 6,
 whose leader may not know the report.
 
 The clients needed no change. Those for Python and TypeScript leave a node at its first refusal, and Java's after 750 ms.

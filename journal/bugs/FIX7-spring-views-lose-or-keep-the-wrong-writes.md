@@ -33,6 +33,8 @@ not. So a manager began a transaction of its own, while the method's writes went
 The connection is not bound under the transaction-aware proxy itself. `REQUIRES_NEW` suspends only the target's name, and its
 writes would have gone into the view. Two pools to one database, and two foreign wrappers side by side, count as two databases.
 
+This fix broke three kinds of wrapped `DataSource`, which [an independent check](../check-of-consumers.md) found and mended.
+
 ## Tests
 
 In `SpringHandlersTest`, the two expected failures now assert. On `e82adefd`, `aLaterEventsFailureRepeatsNoWrite…` and cases 1, 2 and 4
