@@ -34,7 +34,7 @@ record Export(
         Output output,
         HistoryOption named,
         long afterAsGiven,
-        Function<KestrelClient, Consistency> consistency,
+        Function<KestrelClient, Consistency> consistencyOf,
         @Nullable String untilHash) {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -56,10 +56,12 @@ record Export(
         Cursors cursors;
         BatchSource source;
         boolean numbersEvents;
+        Consistency consistency;
         try (KestrelClient client = connection.open(named.given)) {
             // The batches are fetched past the client, so this read has it judge the number.
             Position given = named.position(client, afterAsGiven);
-            head = client.read(Read.of(Selection.count(Query.ALL).after(given)).with(consistency.apply(client)))
+            consistency = consistencyOf.apply(client);
+            head = client.read(Read.of(Selection.count(Query.ALL).after(given)).with(consistency))
                     .head()
                     .value();
             NodeStatus status = client.status();
@@ -75,14 +77,15 @@ record Export(
                     connection, BatchSource.addressesOf(connection, status), history, connection.timeoutOr(TIMEOUT));
         }
         try (source) {
-            if (after <= head) head = printThrough(after, head, source, new HistoryLines(after, numbersEvents, output));
+            if (after <= head)
+                head = printThrough(after, head, consistency, source, new HistoryLines(after, numbersEvents, output));
         }
         output.note("head " + EventFormat.place(head, cursors.cursorOf(Position.of(head))));
     }
 
     /** Returns the last position. */
-    private long printThrough(long after, long head, BatchSource source, HistoryLines lines) {
-        ChainHead end = fetchThrough(after, head, source, lines);
+    private long printThrough(long after, long head, Consistency consistency, BatchSource source, HistoryLines lines) {
+        ChainHead end = fetchThrough(after, head, consistency, source, lines);
         if (untilHash != null && !isAsked(end))
             throw new CommandFailure(
                     ExitCode.FAILED,
@@ -92,7 +95,8 @@ record Export(
         return end.position();
     }
 
-    private ChainHead fetchThrough(long after, long head, BatchSource source, HistoryLines lines) {
+    private ChainHead fetchThrough(
+            long after, long head, Consistency consistency, BatchSource source, HistoryLines lines) {
         // This is later than every real head at its position, so the first batch is the one with the event at `after`.
         ChainHead reached = after == 0 ? ChainHead.EMPTY : new ChainHead(after - 1, UNKNOWN_HASH, Long.MAX_VALUE);
         while (!isAsked(reached)) {
