@@ -43,18 +43,19 @@ wrote nothing, any other source must overlap. At first that held for the same fi
 command must go on. Files count as the same by their sizes and times, and a pipe never does. [That had been left](bugs/killed-import-forgets-a-record-is-due.md). Demanding an overlap after
 every failed run would have made `RecordsDue` needless, but refuses sound sources that the tests of that bug require.
 
-**Left.** A file of records that is left out between two whole exports looks like one that was never given. So does the first file, if the
-run was killed while the folder had no event, since there is then nothing to overlap.
+A file of records that was left out between two whole exports, or before the first event, looked like one that was never given. So from entry
+format 6 an exported event says how many records it follows. **Left:** exports of earlier formats do not.
 
 ## Earlier histories
 
-Since e82adefd every writer marks the entry format and each object of `histories/`. An archive with neither fails its check, as one with
-a damaged list does, though its events are sound. Its restore records a fork that shares no position and has no followers. So does the
+Since e82adefd every writer marks the entry format and each object of `histories/`. The check of an archive with neither says so, and passes, since
+that is how a sound one was written. Its restore records a fork that shares no position and has no followers. So does the
 restore of a damaged list, which used to let the parent's readers on, and that of a backup of the first format, which never had a list.
 
-**Cost.** A sound backup of a first history that only d09e3105 wrote fails `--check` too, and its restore gets another id.
+**Cost.** The restore of a sound backup of a first history that only d09e3105 wrote gets another id too.
 
-**Left.** An unfinished backup of the first format does not name its history, so its restore has no fork at all.
+From entry format 6, `ends/-histories/` is never empty, so a copy that lacks both folders fails its check. **Left:** such a copy of format 5,
+unless its id shows that it has a parent.
 
 ## Tests
 

@@ -16,6 +16,8 @@ the other voters, which may not reach the archive. Three more paths lead to the 
   first look. That now lapses if the process was gone for over five seconds. They then wait until the archive answers or
   fails, and ten seconds at most.
 
+[An independent check](../check-of-restores.md) added a fourth: a leader that was paused. It now asks as a restarted one does.
+
 A restore that cannot write the mark, as with credentials that only read, leaves that to the new voters, as a promotion does.
 
 | Option, weighed by argument | Verdict |
