@@ -9,6 +9,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
@@ -139,6 +140,23 @@ class MeasuredDelaysTest {
         moveTheLogsTime(Duration.ofDays(2));
 
         assertEndsAfter(HOLD.dividedBy(2), "A1");
+    }
+
+    /** A leader sees a consumer's nacks only once it is used, and a step that came before the clock began would count. */
+    @Test
+    void theClockBeginsWithTheFormatIfAnUnusedConsumerMayHaveNacks() {
+        nodes.format = EntryFormat.EXTENDED_RECORDS;
+        nodes.found();
+        ScriptedNode.answerTo(() -> nodes.node(nodes.leader())
+                .store()
+                .consumers()
+                .put(ConsumerDefinition.of("mail", Query.ALL), "key", caller()));
+
+        WholeNodes.VOTERS.forEach(nodes::stop);
+        nodes.format = EntryFormat.ELAPSED_TIME;
+        WholeNodes.VOTERS.forEach(nodes::start);
+
+        await(() -> loggedMillis(nodes.leader()) > 0);
     }
 
     /** The skipped time is logged before each fault, so all that the faults may add is within the slack. */

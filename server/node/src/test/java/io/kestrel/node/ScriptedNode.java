@@ -15,6 +15,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
@@ -24,6 +25,7 @@ import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.work.Unavailable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A real node, with a real log and index at their smallest sizes, on a {@link ScriptedConsensus}. */
 final class ScriptedNode implements AutoCloseable {
@@ -128,5 +131,18 @@ final class ScriptedNode implements AutoCloseable {
     public void close() {
         node.close();
         assertThat(fatal).isEmpty();
+    }
+
+    /** Repeats a call for as long as the cluster is unavailable. */
+    static <T> T answerTo(Supplier<T> call) {
+        List<T> answer = new ArrayList<>();
+        await(() -> {
+            try {
+                return answer.add(call.get());
+            } catch (UnavailableException _) {
+                return false;
+            }
+        });
+        return answer.getFirst();
     }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import static io.kestrel.node.ScriptedNode.answerTo;
 import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +15,6 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Nack;
 import io.kestrel.model.Query;
-import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import java.io.IOException;
@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -209,18 +208,6 @@ class SlowClocksTest {
                 .receive("mail", 1, Duration.ofSeconds(1), ScriptedNode.caller())
                 .messages())));
         return received.getFirst();
-    }
-
-    private static <T> T answerTo(Supplier<T> call) {
-        List<T> answer = new ArrayList<>();
-        await(() -> {
-            try {
-                return answer.add(call.get());
-            } catch (UnavailableException _) {
-                return false;
-            }
-        });
-        return answer.getFirst();
     }
 
     /** @param restarted these are all down at once */

@@ -5,6 +5,7 @@ import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.consumer.Dealer;
+import io.kestrel.node.consumer.PageRow;
 import io.kestrel.node.delay.DelayClock;
 import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.followup.FollowUpStep;
@@ -53,7 +54,7 @@ final class Epoch {
         this.term = term;
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
-        this.delays = new DelayClock(delayHost, applied);
+        this.delays = new DelayClock(delayHost, applied, PageRow::mayBeIn);
         this.followUps = new FollowUpStep(applied, delays, waitlist, () -> rules);
     }
 

@@ -1,5 +1,6 @@
 package io.kestrel.node.consumer;
 
+import io.kestrel.index.api.IndexView;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.node.delay.StoredDelay;
@@ -32,6 +33,11 @@ public final class PageRow {
     }
 
     private PageRow() {}
+
+    /** True if there is any consumer, since to find a page could take long. It may read the disk. */
+    public static boolean mayBeIn(IndexView view) {
+        return ConsumerRows.after("", view) != null;
+    }
 
     /** What any row says in another log that has the same events. */
     public static ControlRecord portable(ControlRecord.RowSet row) {

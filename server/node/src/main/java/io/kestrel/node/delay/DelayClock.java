@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,8 @@ public final class DelayClock {
 
     private final DelayHost host;
     private final ChainHead start;
+    private final Predicate<IndexView> mayHaveNacks;
+    private volatile boolean mayHaveNacksByTimestamp;
     private volatile boolean isLoaded;
     private volatile boolean wantsToLog;
 
@@ -72,8 +75,12 @@ public final class DelayClock {
     private long reachedInIndexMillis = NOT_READ;
     private final Queue<Reached> unindexed = new ArrayDeque<>();
 
-    /** @param start the end of the log when the epoch began */
-    public DelayClock(DelayHost host, ChainHead start) {
+    /**
+     * @param start the end of the log when the epoch began
+     * @param mayHaveNacks it need not look for them. This clock learns of one only when its consumer is used.
+     */
+    public DelayClock(DelayHost host, ChainHead start, Predicate<IndexView> mayHaveNacks) {
+        this.mayHaveNacks = mayHaveNacks;
         this.host = host;
         this.start = start;
         readThrough = start.position();
@@ -81,9 +88,11 @@ public final class DelayClock {
 
     /** Must have returned true before any delay is begun or judged. Only the first such call reads the index. */
     public boolean load(IndexView view) {
-        if (!isLoaded && !view.end().chain().isBefore(start))
-            load(ElapsedTime.in(view), UnmeasuredTime.inherited(view), UnmeasuredTime.forExports(view));
-        return isLoaded;
+        if (isLoaded || view.end().chain().isBefore(start)) return isLoaded;
+        ElapsedTime last = ElapsedTime.in(view);
+        if (last == null && mayHaveNacks.test(view)) mayHaveNacksByTimestamp = true;
+        load(last, UnmeasuredTime.inherited(view), UnmeasuredTime.forExports(view));
+        return true;
     }
 
     synchronized void load(@Nullable ElapsedTime last, UnmeasuredTime inheritedInLog, UnmeasuredTime forExportsInLog) {
@@ -189,7 +198,8 @@ public final class DelayClock {
     /** Asks for a batch, even of nothing else, if delays are pending and the log's last reading is too old. It is called often. */
     public synchronized void logIfDue(boolean hasFollowUpsPending) {
         if (anchor == null || logged == null) {
-            wantsToLog |= mayMeasure() && canJudge() && (hasFollowUpsPending || awaitedMillis > reachedByNow());
+            if (mayMeasure() && canJudge())
+                wantsToLog |= hasFollowUpsPending || mayHaveNacksByTimestamp || awaitedMillis > reachedByNow();
         } else if (logged.hasDelaysPending()) {
             long mostMillis = Math.clamp(host.watch().uptimeMillis() / 2, LEAST_UNLOGGED_MILLIS, MOST_UNLOGGED_MILLIS);
             wantsToLog |= host.watch().millisAfter(anchor) - logged.millis() >= mostMillis;

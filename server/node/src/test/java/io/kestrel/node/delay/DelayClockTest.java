@@ -83,7 +83,8 @@ class DelayClockTest {
         long nowMillis = END.timestampMillis() + TimeUnit.HOURS.toMillis(1);
         var outages = new OutageWatch(END::timestampMillis, () -> nowMillis);
         if (knowsTheOutages) outages.onMajorityHeard(nowMillis);
-        var clock = new DelayClock(new DelayHost(new ElapsedWatch(() -> 0), () -> nowMillis, format, outages), END);
+        var clock = new DelayClock(
+                new DelayHost(new ElapsedWatch(() -> 0), () -> nowMillis, format, outages), END, _ -> false);
         clock.load(null, UnmeasuredTime.NONE, UnmeasuredTime.NONE);
         return clock;
     }

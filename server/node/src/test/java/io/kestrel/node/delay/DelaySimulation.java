@@ -193,7 +193,9 @@ final class DelaySimulation {
     private static DelayClock clockOf(Voter voter, ChainHead start) {
         var outages = new OutageWatch(() -> 0, () -> 0);
         return new DelayClock(
-                new DelayHost(voter.watch, voter::logMillis, () -> EntryFormat.ELAPSED_TIME, outages), start);
+                new DelayHost(voter.watch, voter::logMillis, () -> EntryFormat.ELAPSED_TIME, outages),
+                start,
+                _ -> false);
     }
 
     private ChainHead head() {
