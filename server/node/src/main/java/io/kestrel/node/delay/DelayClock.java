@@ -198,8 +198,8 @@ public final class DelayClock {
     /** Asks for a batch, even of nothing else, if delays are pending and the log's last reading is too old. It is called often. */
     public synchronized void logIfDue(boolean hasFollowUpsPending) {
         if (anchor == null || logged == null) {
-            if (mayMeasure() && canJudge())
-                wantsToLog |= hasFollowUpsPending || mayHaveNacksByTimestamp || awaitedMillis > reachedByNow();
+            boolean mayHaveDelays = hasFollowUpsPending || mayHaveNacksByTimestamp || awaitedMillis != 0;
+            wantsToLog |= mayHaveDelays && mayMeasure() && canJudge();
         } else if (logged.hasDelaysPending()) {
             long mostMillis = Math.clamp(host.watch().uptimeMillis() / 2, LEAST_UNLOGGED_MILLIS, MOST_UNLOGGED_MILLIS);
             wantsToLog |= host.watch().millisAfter(anchor) - logged.millis() >= mostMillis;
