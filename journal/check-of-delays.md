@@ -4,13 +4,14 @@ It covers [the clock of delays](elapsed-time.md). The promise: no hold or nack e
 
 ## What broke
 
-Each has a test that failed before its fix. The first two are in `MeasuredDelaysTest` and the simulation, the rest in `DelayClockTest`.
+Each has a test that failed before its fix. They are in `MeasuredDelaysTest` and `DelayClockTest`.
 
 | Fault | Fix |
 |---|---|
 | The timer wrote the row for exports up to 50 ms after the first event that followed a step. An export that ended in between, or whose source crashed, had its import count the whole step. | The commit loop compares each batch of events with the clock, so the row is in that batch. |
 | An import counted up to a second of lead that its source never tells. | From format 6, a delay that is known only by its timestamp gets that second. The simulation allows an import nothing now. |
 | A nack that was stored at format 5 did not have the clock begun when the format moved under the same leader. A later leader began it, after any step. | The stored delay is awaited at format 5 too. |
+| Nor did a nack whose consumer no worker had used under the present leader. | A log with a consumer and no reading gets one as soon as the format is 6. |
 | A consumer that was opened before the voters knew the gap since a restore or an import counted that gap. | Its delays then keep what they had left. |
 | `ElapsedWatch` knew a reading by its serial alone, which another history can use again. No way was found to show one process both. | It compares the whole reading. |
 
@@ -36,15 +37,21 @@ On real processes, with stepped wall clocks, after the fixes. The times are a cl
 - An idle archive gained ten files in 40 s under a pending hold. They are partial segments, which the archive merges.
 - 20,000 holds in a burst all ended, at most 0.3 s overdue. After all clocks had stepped back a second, each waited for its timestamp in a row of its own, and the
   worst was 2.5 s overdue. So such a step can break the target of a second. That is one run, and no benchmark.
-- The four scripts of clocks pass.
+- The four scripts of clocks pass. The planted `HOLD_EXPIRES_EARLY` is caught, 197 times in one round.
+- Two fault runs at 500 appends a second, with clock jumps, kills, freezes and power losses, broke no promise: three minutes of seed 527371903 before the fixes, and
+  four of seed 863997833 after them. An earlier start of the second was stopped halfway to free the machine, and was not judged.
 - By reading: no row can be keyed behind the timer's cursor. The switch puts the clock beyond the tip's timestamp, and notes that tip before any later batch is
   proposed. A deposed leader's or a discarded batch's reading never reaches the watch, which looks only at the index. A rebuilt or copied index shows a reading later
   than it was taken, which only lengthens a delay.
 
 ## What remains
 
-A nack from before format 6, or of an import, is unknown to the leader until its consumer is used. If nothing else has begun the clock by then, it goes by timestamps up to that
-moment, less the known outages. And an export of such a cluster does not tell its import of the gap before the first founding. Both can only bring a retry forward.
+The leader knows of a nack from before format 6, or of an import, only once its consumer is used. An export that is taken before then does not tell its import of the
+time that went unmeasured under that nack, so the retry can come sooner there. This is by reading.
+
+Two earlier scripts expect an imported follow-up to fire at once if its delay has passed since the export: `runbook-history-from-read-json-strands-every-hold` and
+`known-salvage-has-no-rules-so-a-follow-up-breaks-one`. Only the new cluster's wall clocks could say that it has, so the design is right. Their copies in
+`lab/known-bugs` wait for the time that was left.
 
 ## The changed tests
 

@@ -34,6 +34,7 @@ history.write_text(kestrel("salvage", old.data).stdout)
 require("followUpEnded" not in history.read_text(), "the follow-up fell due in the old cluster")
 new = Node(heap="256m")
 require(kestrel("import", history, "--data", new.data, "--expect", 2, "--keep-rules").returncode == 0, "no import")
+new.voters = f"{new.id}={new.peer}"
 new.start()
 require(listening(new) and kestrel("init", "--connect", new.grpc).returncode == 0 and ready(new), "no cluster")
 expect(until(lambda: ended(new), SECONDS + 10), "the follow-up never ends")
