@@ -269,3 +269,12 @@ Each change was read by someone who had not written it. Tests that only gained c
 | `ChargedMemoryTest` | Its stall takes flat groups, and a case that stores its load does not count | At least as strict |
 | `FollowUpsTest.stepBackFor` | The clocks step once every voter has the first event | The same assertions. It no longer meets a voter whose log is empty. |
 | `SpringHandlersTest` | Callbacks may be heard more than once, and one `persist` is a `merge` | The guide allows both. **Looser than it could be:** no case with a batch of one demands exactly once. |
+
+## With entry format 6
+
+`EndedEpochTest` and one case of `CommitPathTest` held the commit loop in mid-round through `writableFormat`, which only that loop asked for there. That call went with the
+checks for old formats, and readiness now asks too. So the hook stopped the test's own thread, and a full run hung. They now hook the wall clock, on the commit loop's thread alone,
+and an append with a past deadline stalls the round in place of an `abandon`. Both close a key. The assertions are the same, and can hold only if the old epoch's round takes the late append.
+With `Epoch.hasEnded` made false, four of the nine cases fail. The three of that scene do not, since their round has a batch of its own.
+
+Each independent check of the other fixes has its verdicts on their changed tests.

@@ -132,7 +132,7 @@ class CommitPathTest {
     void consensusIsToldOfAHugeAppendOnlyWhileItIsSequenced() {
         consensus.commitsAtOnce = true;
         var told = new AtomicBoolean();
-        consensus.inMidRound = () -> told.set(consensus.isSequencingHugeAppend());
+        node.whenARoundReadsTheClock = () -> told.set(consensus.isSequencingHugeAppend());
         Limit roomy = Limit.atMost(10, Query.tagged("fan:ada"));
         Event large = Event.of("Sold", "fan:ada").withData("x".repeat(600_000));
 

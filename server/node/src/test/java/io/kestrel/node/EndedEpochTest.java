@@ -30,6 +30,7 @@ import io.kestrel.node.ScriptedConsensus.Proposal;
 import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -166,11 +167,11 @@ class EndedEpochTest {
         node.send(ADA_BUYS);
         consensus.nextProposal();
         var stalled = new CompletableFuture<Boolean>();
-        consensus.inMidRound = () -> {
+        node.whenARoundReadsTheClock = () -> {
             stalled.complete(true);
             roundGoesOn.join();
         };
-        send(Group.abandoning("stalls-the-round"));
+        node.send(Append.of(Event.of("StallsTheRound")).notAfter(Instant.EPOCH.plusSeconds(1)));
         stalled.join();
 
         consensus.stepDown();

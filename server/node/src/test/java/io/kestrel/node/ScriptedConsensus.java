@@ -46,8 +46,6 @@ final class ScriptedConsensus implements Consensus {
     volatile boolean diskStalled;
     volatile boolean standing;
     volatile boolean hasMajority = true;
-    /** Runs on the commit loop's thread, in the middle of a round, before it judges an {@code abandon} or a limit. */
-    volatile Runnable inMidRound = () -> {};
 
     ScriptedConsensus(SegmentLog log, Member self) {
         this.log = log;
@@ -155,7 +153,6 @@ final class ScriptedConsensus implements Consensus {
 
     @Override
     public int writableFormat() {
-        inMidRound.run();
         return format;
     }
 

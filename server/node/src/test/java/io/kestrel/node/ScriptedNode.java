@@ -25,6 +25,7 @@ import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.work.Unavailable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class ScriptedNode implements AutoCloseable {
     final ScriptedConsensus consensus;
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
+    /** Runs on the commit loop's thread: as it judges an append with a deadline, or else as it seals the batch. */
+    volatile Runnable whenARoundReadsTheClock = () -> {};
+
     ScriptedNode(Path folder) {
         this(folder, NodeSize.tiny());
     }
@@ -58,10 +62,15 @@ final class ScriptedNode implements AutoCloseable {
                 ConsensusOptions.of(folder, Map.of(self.id(), self.peerAddress())));
         AtomicReference<ScriptedConsensus> scripted = new AtomicReference<>();
         node = KestrelNode.start(
-                config.withSize(size).withOnFatal(fatal::add),
+                config.withSize(size).withClock(this::wallTime).withOnFatal(fatal::add),
                 (_, log, _, _) -> scripted.updateAndGet(_ -> new ScriptedConsensus(log, self)));
         consensus = Objects.requireNonNull(scripted.get());
         await(() -> store().status().ready());
+    }
+
+    private Instant wallTime() {
+        if (Thread.currentThread().getName().equals("kestrel-commit")) whenARoundReadsTheClock.run();
+        return Instant.now();
     }
 
     ScriptedNode committingAtOnce() {

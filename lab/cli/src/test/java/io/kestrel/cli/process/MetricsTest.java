@@ -54,7 +54,7 @@ class MetricsTest extends RealProcessTest {
         for (String name : List.of(
                 "kestrel_log_sync_seconds_count",
                 "kestrel_peer_round_trip_seconds_count",
-                "kestrel_thread_seconds_total{state=\"running\",thread=\"verdicts\"}"))
+                "kestrel_thread_seconds_total{state=\"running\",thread=\"commit\"}"))
             assertThat(cluster.nodes()).as(name).anyMatch(node -> scrape(node).getOrDefault(name, 0.0) > 0);
 
         client().admin().setRule(Rule.onPrefix("sold-out", "seat:", 0, "SeatSold"));
