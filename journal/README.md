@@ -34,6 +34,9 @@ decides nothing, and is true only of the builds that it names.
 | [cold-restart](cold-restart.md) | Why a small cluster that was restarted under load did not come back | Holds |
 | [starved-cores](starved-cores.md) | Who gets the few commits of a starved leader, and why code stayed cold after a restart | Holds |
 | [late-answers](late-answers.md) | Where answers waited when the cores were full | Holds, but its shedding was superseded by [overload](overload.md), and `decide` now keeps its deadline too. |
+| [declined-follow-ups](declined-follow-ups.md) | Declined follow-ups | Holds |
+| [elapsed-time](elapsed-time.md) | Delays count measured time only | Holds |
+| [stage-times](stage-times.md) | The time of each stage is in the product | Holds |
 
 ## Reads
 
@@ -72,6 +75,8 @@ decides nothing, and is true only of the builds that it names.
 | [archive](archive.md) | A continuous backup that any voter may write, with no lock and no manifest | Holds |
 | [waiting-for-the-archive](waiting-for-the-archive.md) | No election after a reboot until the archive answers | Holds |
 | [cut-suffixes](cut-suffixes.md) | Keeping what is cut from a log | Holds |
+| [format-6](format-6.md) | Entry format 6 and peer protocol 6: the outline | Holds |
+| [memory-is-assumed](memory-is-assumed.md) | Correct memory is an assumption | Holds |
 
 ## Replication
 
@@ -95,6 +100,10 @@ decides nothing, and is true only of the builds that it names.
 | [catching-up](catching-up.md) | Feeding a voter that is far behind, without slowing commits | Holds for entries. Its choice against copying was superseded by [copying-files](copying-files.md). |
 | [copying-files](copying-files.md) | Copying segments and an index from another voter, and verifying them | Holds |
 | [small-nodes](small-nodes.md) | Staying within 200 MiB, and refusing work rather than dying of it | Holds, but its budgets were superseded by [memory-account](memory-account.md). |
+| [cursors](cursors.md) | Cursors: a number that is never used twice | Holds |
+| [no-witness-of-a-rollback](no-witness-of-a-rollback.md) | A rollback that leaves no witness | Holds |
+| [one-previous-release](one-previous-release.md) | Only one release beside this one | Holds |
+| [stating-what-may-be-lost](stating-what-may-be-lost.md) | A restore, a promotion or an import states what it may lose | Holds |
 
 ## Clients and operators
 
@@ -126,6 +135,8 @@ decides nothing, and is true only of the builds that it names.
 | [monitoring](monitoring.md) | Metrics and a console that fit a small node, and how it explains an append | Holds |
 | [forgetting](forgetting.md) | Why forgetting a fan is a recipe and not a feature | Holds |
 | [example-application](example-application.md) | A seat map that a newcomer can open and copy | Holds |
+| [address-lists](address-lists.md) | Several addresses need the cluster's id | Holds |
+| [cursors-in-clients](cursors-in-clients.md) | Cursors in the clients | Holds |
 
 ## Testing and upkeep
 
@@ -148,6 +159,8 @@ decides nothing, and is true only of the builds that it names.
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
 | [earlier-changes](earlier-changes.md) | The changelog up to `2f8ca06c`, fix by fix | Record |
 | [open-after-the-fronts](open-after-the-fronts.md) | An earlier roadmap, with its runs and seeds | Record of runs |
+| [comparing-builds](comparing-builds.md) | Comparing builds and settings | Holds |
+| [one-edition](one-edition.md) | The fault run has one edition | Holds |
 
 ## Checks and reviews
 
@@ -181,6 +194,12 @@ decides nothing, and is true only of the builds that it names.
 | [gains](gains.md) | Ten steps timed against their parents, and which of them show | Record of runs |
 | [first-version](first-version.md) | The first version that sold tickets, against which later ones are measured | Record of runs |
 | [first-use](first-use.md) | The demo and each quickstart, tried from a fresh clone | Record of runs |
+| [check-of-consumers](check-of-consumers.md) | An independent check of handlers' keys, lags, alerts and Spring's views | Record of runs |
+| [check-of-cursors](check-of-cursors.md) | An independent check of cursors | Record of runs |
+| [check-of-delays](check-of-delays.md) | An independent check of measured delays | Record of runs |
+| [check-of-follow-ups](check-of-follow-ups.md) | An independent check of declined and large follow-ups, and of the index's merges | Record of runs |
+| [check-of-guards-and-upgrade](check-of-guards-and-upgrade.md) | An independent check of ids in address lists, certificates' roles, scoped keys and the upgrade | Record of runs |
+| [check-of-restores](check-of-restores.md) | An independent check of restores, promotions and imports | Record of runs |
 
 ## Experiments and paths not taken
 

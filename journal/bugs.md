@@ -3,7 +3,37 @@
 Each bug that was fixed after `a69ddc4f` has a file in [bugs/](bugs): how it showed, its cause, the fix and its test.
 Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#known-issues) has those that are open.
 
-## Since `d09e3105`
+## Since `e82adefd`
+
+- [FIX1. A position of a lost history passed for one of the present](bugs/FIX1-lost-position-passes.md)
+- [FIX2. Steps of the clocks ended holds early, or never](bugs/FIX2-clocks-end-delays-early-or-never.md)
+- [A list with no id reached another cluster](bugs/FIX5-list-with-no-id-reaches-another-cluster.md)
+- [FIX6. Handlers of one key overlapped although their worker was alive](bugs/FIX6-handlers-of-one-key-overlap.md)
+- [FIX7. A Spring view dropped JPA's writes, stood still, or committed half of a failed method](bugs/FIX7-spring-views-lose-or-keep-the-wrong-writes.md)
+- [A read replica's certificate could vote, unless it was made with `--replica`](bugs/FIX9-certificate-with-no-role-votes.md)
+- [A scoped token could close another service's key](bugs/FIX9-scoped-token-closes-another-services-key.md)
+- [FIX14. Through `eventsourcing-umadb`, a card of 30 showed 50](bugs/FIX14-umadb-read-gives-no-head.md)
+- [FIX15. A follow-up that a later rule declined stranded its seat, and nobody was told](bugs/FIX15-declined-follow-up-strands-its-seat.md)
+- [FIX16. Bounds passed for figures, and stale nodes silenced alerts](bugs/FIX16-false-reports.md)
+- [FIX17. On a later Axon, a command's events would be stored and its commit then fail](bugs/FIX17-unsupported-axon.md)
+- [FIX18. A large follow-up killed a leader with a small heap, again](bugs/FIX18-large-follow-up-kills-a-small-leader.md)
+- [FIX19. Index files grew without bound, until a checkpoint outgrew one PUT](bugs/FIX19-index-files-grow-without-bound.md)
+- [Full links unseated sound leaders (partly fixed)](bugs/FIX20-full-links-unseat-leaders.md)
+- [A proxy cut calls that had nothing to say](bugs/FIX21-proxies-cut-quiet-calls.md)
+- [Stock tools met unknown names](bugs/FIX22-stock-tools-met-unknown-names.md)
+- [A restore, a promotion or an import lost rules or events in silence](bugs/copies-lose-rules-or-events-in-silence.md)
+- [A node died at every start of an entry that was larger than its heap](bugs/entry-larger-than-the-heap.md)
+- [An export could lack the last rules and closed keys](bugs/export-lacks-the-last-records.md)
+- [Faults that needed `d09e3105` beside this build](bugs/faults-beside-an-older-release.md)
+- [A read from another history's cursor was empty, and had a head](bugs/foreign-cursor-looks-up-to-date.md)
+- [An Axon token that was made by hand compared wrongly beyond a fork](bugs/handmade-axon-token-out-of-order.md)
+- [A lost `lineage` file stopped a sole voter, and a restore without it let lost positions pass](bugs/lost-lineage-file.md)
+- [Old voters ignored their archive's mark, and sold the seat again](bugs/old-voters-ignore-the-archives-mark.md)
+- [A resumed import skipped a retry's record, so a release was appended twice](bugs/resumed-import-skips-a-retry.md)
+- [A change of a rule was called doubtful, though it was never sent](bugs/rule-change-in-doubt-though-never-sent.md)
+- [A rule's check missed the effect of follow-ups that fired during it](bugs/rule-check-misses-what-fires-meanwhile.md)
+
+## From `d09e3105` to `e82adefd`
 
 - [A scoped token learnt tags and balances of other types](bugs/CRASH5-scoped-token-learns-other-types.md)
 - [Revoking a token did not end its access](bugs/CRASH6-revoking-did-not-end-access.md)
@@ -43,7 +73,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [Axon committed a processor's token although its handler's event was rejected](bugs/axon-commits-its-token-before-its-events.md)
 - [Through Axon, events that were never stored were confirmed](bugs/axon-confirms-what-was-not-stored.md)
 - [A segment that Axon claimed later carried on beyond the fork](bugs/axon-late-segment-passes-the-fork.md)
-- [A position with no history passes for one of the present (open)](bugs/bare-position-of-a-lost-history.md)
+- [A position with no history passes for one of the present](bugs/bare-position-of-a-lost-history.md)
 - [`BoxOffice` refused every earlier booking after a true vouch](bugs/box-office-refuses-bookings-after-a-vouch.md)
 - [A changed term in a copied segment spread, before format 4](bugs/changed-term-in-a-copied-segment-spreads.md)
 - [A checkpoint was skipped if other work on the folder was under way](bugs/checkpoint-is-skipped-behind-other-work.md)
@@ -139,7 +169,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [HANG8. After a majority restarted under load, many calls got no final answer](bugs/restarted-majority-leaves-calls-unanswered.md)
 - [A cut of the log stopped a voter that was comparing histories](bugs/a-cut-stops-the-history-monitor.md)
 - [After a vouch, a Java append that had lost its seat never got an answer](bugs/convoy-rival-names-an-old-predecessor.md)
-- [After a restore, a new client takes a lost position for one of the present (open)](bugs/new-client-takes-a-lost-position.md)
+- [After a restore, a new client takes a lost position for one of the present](bugs/new-client-takes-a-lost-position.md)
 - [A node that had not followed a vouch turned callers of the new history away for good](bugs/node-left-behind-turns-away-the-new-history.md)
 - [An ordered append with an `after` beyond the head got Unknown in place of Invalid](bugs/ordered-append-beyond-the-head-is-unknown.md)
 - [A Java client whose appends overloaded the cluster refused most of its reads](bugs/overloading-appends-refuse-reads.md)
