@@ -41,6 +41,8 @@ takes longer to load than promise 12 allows.
 - A restore does not refuse an archive that was replaced before, since each voter but the first restores a marked one.
 - A majority that was down, or paused, for over five seconds waits up to ten for a bucket that hangs. It is not ready meanwhile, so promise 12
   holds by its letter only.
+- A promotion takes newer events from a copy that has lost its histories, as `PromoteTest` demands. If the replica missed a vouch, they then
+  pass for the earlier history's. Only `backup --check` and a restore notice such a copy.
 - Exports before entry format 6, and copies of format 5 whose id shows no parent, lack the new proofs.
 
 Not tried: a real S3 server with old voters, Kubernetes' runbook, and sealed voters of e82adefd, which by reading go on selling.

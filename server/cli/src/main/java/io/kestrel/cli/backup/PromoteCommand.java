@@ -184,11 +184,8 @@ public final class PromoteCommand implements Runnable {
     }
 
     private static Archive archiveIn(ObjectStore store) throws IOException {
-        if (Archive.ofAnyHistory(Archive.Kind.CLUSTER, store, RestoreCommand.TIMEOUT) instanceof Archive found) {
-            if (!found.hasLostItsHistories()) return found;
-            throw new ArchiveException(
-                    "It lacks ends/-histories/, so its last events may be of another history. Use a whole copy, or 'kestrel restore'.");
-        }
+        if (Archive.ofAnyHistory(Archive.Kind.CLUSTER, store, RestoreCommand.TIMEOUT) instanceof Archive found)
+            return found;
         throw new ArchiveException(
                 "No cluster keeps its archive there, and a copy by 'kestrel backup' cannot continue a replica's log. Correct --archive, or leave it out.");
     }
