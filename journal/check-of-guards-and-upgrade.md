@@ -21,6 +21,13 @@
 | `e82adefd` leading at format 4, not held, since a dead voter is older | An upgraded voter refuses appends and says why. Once the leader is upgraded the format is 5, and 6 when the third returns. |
 | An empty replica with aliases, a stale address, a voter down and a wrong id | It follows if all aliases answer, or the voter that is down has its own address. Otherwise it waits, and for a list with no id prints the one to give. |
 
+## The black box
+
+With seed 147303 on four cores, U1x3, E5x3 and O6x3 passed. **M1x1 failed, and is not mended:** from just after its first accepted loss,
+subscriptions got 422, and at the end no node gave its log. The black box sends positions and names no history, and beyond a fork such a
+number is now taken for a cursor. That is the likely cause, and no run has confirmed it. Every schedule with a fork should meet it. U2 and
+O3x1 were not run.
+
 ## What remains
 
 - A name whose other hosts refuse the connection leads to whichever cluster answers.
