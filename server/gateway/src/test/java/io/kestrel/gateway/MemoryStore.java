@@ -329,7 +329,7 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     /** Begins a history that keeps all of this one. Returns its base, to which the next event's cursor adds one. */
-    long restore() {
+    public long restore() {
         Position kept = head();
         ancestors = List.of(new Ancestor(
                 history,

@@ -125,6 +125,7 @@ public final class ConsumerCalls {
     private void requireWanted(String consumer, List<ConsumerMessage> messages) {
         try {
             requireOpen.run();
+            numbering.requireCurrent();
             requireReadable(messages);
         } catch (RuntimeException gone) {
             store.giveBack(consumer, messages);

@@ -1,6 +1,7 @@
 package io.kestrel.gateway.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.gateway.MemoryStore;
 import io.kestrel.gateway.access.AuditLog;
@@ -10,6 +11,7 @@ import io.kestrel.gateway.access.TokenState;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.ReceivedMessages;
+import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.EventStore;
@@ -69,6 +71,21 @@ class ConsumerCallsTest {
         shutdown.join();
         call.join();
         assertThat(called).doesNotContain("confirmHandOver");
+    }
+
+    /** The answer's headers and cursors are those of the history in which the call began. */
+    @Test
+    void messagesOfAHistoryThatWasEnteredDuringTheWaitAreGivenBack() throws InterruptedException {
+        CompletableFuture<Void> call = receive(false);
+        questions.take();
+
+        rest.restore();
+        answers.add(ONE);
+
+        assertThatThrownBy(call::join)
+                .hasCauseInstanceOf(UnavailableException.class)
+                .hasMessageContaining("another history");
+        assertThat(called).contains("giveBack").doesNotContain("confirmHandOver");
     }
 
     @ParameterizedTest
