@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +125,8 @@ record RegionLoss(
             next.startAll();
             next.found();
             next.awaitReady();
-            Ancestor parent = next.leader().awaitReady().ancestors().getFirst();
+            NodeStatus promoted = next.leader().awaitReady();
+            Ancestor parent = promoted.ancestors().getFirst();
             Position fork = parent.fork().position();
             history.observe(
                     Promise.DURABLE,
@@ -144,7 +146,7 @@ record RegionLoss(
                     .runtime(runtime)
                     .timeout(LIMIT)
                     .build()) {
-                contest(client, fork);
+                contest(client, client.positionIn(Objects.requireNonNull(promoted.history()), fork));
             }
             return fork.value();
         } catch (ClusterException stuck) {
@@ -162,7 +164,7 @@ record RegionLoss(
             if (stored.event().tags().isEmpty()) continue;
             var missed = new Clause(
                     Query.tagged(stored.event().tags().getFirst()),
-                    Position.of(stored.position().value() - 1),
+                    stored.position().previous(),
                     0);
             AppendResult answer = client.append(Append.of(Event.of("Rival")).onlyIf(missed));
             history.observe(
@@ -178,12 +180,15 @@ record RegionLoss(
     }
 
     private static Optional<Long> digest(NodeHandle node, Position through) {
-        Selection events = Selection.events(Query.ALL).before(Position.of(through.value() + 1));
         var found = new AtomicReference<@Nullable Long>();
         Patience.within(LIMIT, () -> {
-            try (Scan scan = node.scan(events, Consistency.FRESH)) {
+            try (Scan scan = node.scan(Selection.events(Query.ALL), Consistency.FRESH)) {
                 long digest = 0;
-                for (StoredEvent stored : scan) digest = 1_000_003 * digest + stored.hashCode();
+                // The two clusters have no cursor in common for the position after it.
+                for (StoredEvent stored : scan) {
+                    if (stored.position().isAfter(through)) break;
+                    digest = 1_000_003 * digest + stored.hashCode();
+                }
                 found.set(digest);
                 return true;
             } catch (UnavailableException _) {
