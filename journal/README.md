@@ -200,6 +200,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-follow-ups](check-of-follow-ups.md) | An independent check of declined and large follow-ups, and of the index's merges | Record of runs |
 | [check-of-guards-and-upgrade](check-of-guards-and-upgrade.md) | An independent check of ids in address lists, certificates' roles, scoped keys and the upgrade | Record of runs |
 | [check-of-restores](check-of-restores.md) | An independent check of restores, promotions and imports | Record of runs |
+| [check-of-the-later-changes](check-of-the-later-changes.md) | An independent check of the later changes | Record of runs |
 
 ## Experiments and paths not taken
 

@@ -29,6 +29,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [An Axon token that was made by hand compared wrongly beyond a fork](bugs/handmade-axon-token-out-of-order.md)
 - [A lost `lineage` file stopped a sole voter, and a restore without it let lost positions pass](bugs/lost-lineage-file.md)
 - [Old voters ignored their archive's mark, and sold the seat again](bugs/old-voters-ignore-the-archives-mark.md)
+- [A waiting `receive` could hand out messages of another history](bugs/receive-across-a-new-history.md)
 - [A resumed import skipped a retry's record, so a release was appended twice](bugs/resumed-import-skips-a-retry.md)
 - [A change of a rule was called doubtful, though it was never sent](bugs/rule-change-in-doubt-though-never-sent.md)
 - [A rule's check missed the effect of follow-ups that fired during it](bugs/rule-check-misses-what-fires-meanwhile.md)

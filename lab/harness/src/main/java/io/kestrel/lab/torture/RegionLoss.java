@@ -28,8 +28,11 @@ import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.archive.ReplacedArchive;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,8 +117,18 @@ record RegionLoss(
             boolean promoted = Main.run(out, out, words.toArray(String[]::new)) == 0;
             history.observe(Promise.HEALS_BY_ITSELF, promoted, "the promotion of a replica said: " + said);
             if (!promoted) return null;
+            keepFromTheArchive(voter);
         }
         return next;
+    }
+
+    /** It would mark the archive, and so stop the old voters. And it has no credentials, so it would look for some elsewhere. */
+    private static void keepFromTheArchive(LocalNode promoted) {
+        try {
+            ReplacedArchive.forget(promoted.dataDir());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Once the load has ended. Returns the fork point, or 0 if there is no new cluster. */
