@@ -49,6 +49,11 @@ def amounts(c, facts):
                 c.bad("P179 declined for an amount that it has", member, t)
 
 
+def stepped(c, before=math.inf):
+    """The most milliseconds by which the schedule had set a clock ahead. Only W1 sets any."""
+    return 1000 * max((m["ahead"] for m in c.by["stepped"] if m["t"] < before), default=0)
+
+
 def deadlines(c, facts):
     for member, positions, answers in appends(c):
         deadline = millis(member["notAfter"]) if "notAfter" in member else math.inf
@@ -59,8 +64,8 @@ def deadlines(c, facts):
         for t, r in answers:
             if "notAfter" in r:
                 facts["tooLate"] += not r["dup"]
-                said = millis(r["timestamp"])
-                if millis(r["notAfter"]) != deadline or not deadline < said <= t["t1"] * 1000 + CLOCKS_DIFFER or said < time_at(c, r["position"]):
+                said, latest = millis(r["timestamp"]), t["t1"] * 1000 + CLOCKS_DIFFER + stepped(c, t["t1"])
+                if millis(r["notAfter"]) != deadline or not deadline < said <= latest or said < time_at(c, r["position"]):
                     c.bad("P184 declined before its deadline", member, t)
             elif "notAfter" in member and "balance" in r and time_at(c, r["position"]) > deadline:
                 c.bad("P184 the deadline should have answered", member, t)
@@ -75,7 +80,7 @@ def may_be_declined(c, promised, held_at, due):
 
 def follow_ups(c, facts):
     ended = collections.Counter(pending=0, committed=0, dropped=0, declined=0)
-    for member, positions, _ in appends(c):
+    for member, positions, answers in appends(c):
         if not (promised := member.get("followUp")):
             continue
         fired = c.placed.get(later(member["key"]))
@@ -83,7 +88,7 @@ def follow_ups(c, facts):
             if fired:
                 c.bad("P182 a follow-up without its append", member, fired)
             continue
-        due = time_at(c, positions[-1]) + promised["afterMillis"]
+        due = time_at(c, positions[-1]) + (0 if stepped(c) else promised["afterMillis"])  # with wrong clocks, only P196 can judge the delay
         cancelled = c.matching(promised["unless"], positions[-1], fired[0] - 1 if fired else c.end) if "unless" in promised else []
         if not fired:
             ended["dropped" if cancelled else "declined"] += 1
@@ -96,6 +101,9 @@ def follow_ups(c, facts):
             c.bad("P182 a follow-up fired twice, in part or changed", member, fired)
         if time_at(c, fired[0]) < due or fired[0] < positions[-1]:
             c.bad("P181 a follow-up is early", member, c.at[positions[-1]], c.at[fired[0]])
+        sent = min((t["t0"] for t in causes(answers)), default=0)
+        if c.seen.before(sent + promised["afterMillis"] / 1000) >= fired[0]:
+            c.bad("P196 a follow-up was seen before its delay had passed", member, fired, sent)
         if cancelled:
             c.bad("P183 a follow-up fired although `unless` had matched", member, cancelled, fired)
         if not c.passes(RULES["one-a-hold"], promised["events"], fired[0] - 1):

@@ -40,7 +40,7 @@ class Checkout:
         self.load, self.rand = load, load.rand
         path = f"{load.args.dir}/secrets/till.token"
         self.till = wire.secret(path) if os.path.exists(path) else None
-        self.tills = {n: wire.Exchange(a, self.till) for n, a in (node.split("=") for node in load.args.nodes)} if self.till else {}
+        self.tills = {n: wire.Exchange(a, self.till, load.pins[n]) for n, a in (node.split("=") for node in load.args.nodes)} if self.till else {}
 
     def recent(self, family, per_second, among):
         """One of a few tags that are busy now, or at times one of any age."""

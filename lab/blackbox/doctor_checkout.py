@@ -32,6 +32,15 @@ def delivery_of(records, name, receipt):
     return next((r, m) for r, m in deliveries(records, name) if m["receipt"] == receipt)
 
 
+def seen_too_soon(records, logs):
+    """Its timestamps are as they should be, but its append was sent just before somebody saw it."""
+    row = rows(logs, lambda e: expiry(e) and member_of(records, e)["followUp"]["afterMillis"] == 1000)[0]
+    for t in records:
+        if t["k"] == "try" and later(t["id"]) == row[3].split("#")[0]:
+            t["t0"] = millis(row[4]) / 1000
+    first(records, "read", lambda r: r["st"] == 200 and r["head"] >= row[0])["t1"] = millis(row[4]) / 1000
+
+
 def card_overdrawn(records, logs):
     for e in rows(logs, lambda e: e[1] == "Charged" and e[2][1].startswith("k.card")):
         e[5][e[2][1]] += 10 ** 6
@@ -207,7 +216,8 @@ def small_replica_leaves_out_an_old_event(records, logs):
 
 FORGERIES = {
     card_overdrawn: "P178", card_declined_on_a_wrong_sum: "P30 false", amount_left_out: "P179 an event", amount_overlooked: "P179 declined",
-    sum_wraps_at_64_bits: "P180", expires_early: "P181", expires_twice: "P182 a follow-up fired", never_expires: "P182 a follow-up is lost",
+    sum_wraps_at_64_bits: "P180", expires_early: "P181", seen_too_soon: "P196",
+    expires_twice: "P182 a follow-up fired", never_expires: "P182 a follow-up is lost",
     expires_without_a_hold: "P182 a follow-up without", follow_up_stays_pending: "P182 the status", paid_and_expired: "P183 a follow-up fired",
     expiry_breaks_a_rule: "P183 a follow-up broke", committed_too_late: "P184 committed", declined_in_time: "P184 declined",
     rule_before_deadline: "P184 the deadline", append_ends_too_soon: "P185", append_never_ends: "P185", message_is_skipped: "P186 a message was",
