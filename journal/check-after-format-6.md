@@ -29,6 +29,9 @@ for the two checks that W1 touches. The other forgeries were not run again.
 | W1x3 | Steps of the clocks, with 631 follow-ups that committed | 610608 | 34,972 | | | ok |
 | N1x3 | Two vouches after power cuts, with a replica, an archive and backups | 610608 | 114,081 | 164 | 298 | ok |
 | E5x3 | A rolling upgrade from `e82adefd` under the checkout | 610608 | 45,739 | | | ok |
+| M3x3 | Three accepted losses, with kills as each history begins | 610608 | 98,350 | 111 | 147 | ok |
+| D2x3 | A bare majority reboots, and is vouched for | 610608 | 37,959 | 13 | 25 | ok |
+| U1x3 | An upgrade, the way back and the upgrade again, with leaders killed | 610608 | 131,719 | | | ok |
 
 "Calls" leaves out the probe's. A first start of M1x1 and E4x3 was ended after 54 s and not judged, for two mistakes in
 the adapted recorder: the probe crashed, and subscribers sent a parameter and an id that `2f8ca06c` does not take.
@@ -38,11 +41,12 @@ all voters were down. That fits the guide: the rig's reboot removes only the sea
 
 ## Not covered
 
-- Every schedule that the table lacks, and so the whole standard set unless it is named there. Nothing ran with five voters,
+- Every schedule that the table lacks, which is all of the standard set but D2. Nothing ran with five voters,
   TLS, scoped tokens, damaged or full disks, old disks, an import, Kestrel's own clients or a view. The adapted recorder is
   untried in those schedules.
 - The promises that only those schedules check, and all that the list marks "not by this check". Of the new ones, those are
   P201, P203, P205 and P210, most of P202, and the refusals of P206, P207 and P209. P208's schedules did not run.
 - No schedule gives up an acknowledged append. So most lost cursors were worked out by the guide's formula, and were never
   handed to a client. Cursors went only over HTTP, as an `after`, and not to a restored cluster.
+- A change to the gateway's `ConsumerCalls` that came after `3bfbb4e8`.
 - A nack's delay, a step while the machines are really off, and clocks that are behind the true time.
