@@ -32,6 +32,7 @@ for the two checks that W1 touches. The other forgeries were not run again.
 | M3x3 | Three accepted losses, with kills as each history begins | 610608 | 98,350 | 111 | 147 | ok |
 | D2x3 | A bare majority reboots, and is vouched for | 610608 | 37,959 | 13 | 25 | ok |
 | U1x3 | An upgrade, the way back and the upgrade again, with leaders killed | 610608 | 131,719 | | | ok |
+| M2x3 | Twice, all disks but one are lost, and voters crash as they refill | 610608 | 83,844 | 74 | 126 | ok |
 
 "Calls" leaves out the probe's. A first start of M1x1 and E4x3 was ended after 54 s and not judged, for two mistakes in
 the adapted recorder: the probe crashed, and subscribers sent a parameter and an id that `2f8ca06c` does not take.
