@@ -201,6 +201,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-guards-and-upgrade](check-of-guards-and-upgrade.md) | An independent check of ids in address lists, certificates' roles, scoped keys and the upgrade | Record of runs |
 | [check-of-restores](check-of-restores.md) | An independent check of restores, promotions and imports | Record of runs |
 | [check-of-the-later-changes](check-of-the-later-changes.md) | An independent check of the later changes | Record of runs |
+| [check-after-format-6](check-after-format-6.md) | The check after entry format 6 | Record of runs |
 
 ## Experiments and paths not taken
 

@@ -124,7 +124,8 @@ class DeclinedFollowUpCallsTest extends SecureProcessTest {
 
     private void awaitTheAlertsMetric(int value) {
         assertThat(Guide.read(Path.of("../../deploy/alerts.yml")))
-                .contains("expr: max by (job) (kestrel_follow_ups_unsettled) > 0");
+                .contains(
+                        "expr: max by (job) (kestrel_follow_ups_unsettled and on (job, instance) kestrel_has_leader == 1) > 0");
         String token = secrets().secret(Grant.METRICS);
         await("the metric", () -> http("GET /metrics", token, "").contains("\nkestrel_follow_ups_unsettled " + value));
     }
