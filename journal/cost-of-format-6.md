@@ -35,8 +35,8 @@ ms. "Host" is the seconds that all cores together waited for the host, in a run 
 | `1f761dac` | 86.1 | 40.2 | 86.1 | 70.0 | 30.5 | 10.7 | 48.3 |
 
 The median of the worst p99 was 46.6 ms before and 86.1 after. It lies in the earlier range only because of the run with
-592 ms. But the six runs have the same order by worst p99 as by waiting for the host. So a loss in the tail is neither
-shown nor ruled out.
+592 ms. But the four slowest runs are also the four that waited longest for the host, in the same order. So a loss in
+the tail is neither shown nor ruled out.
 
 Mean time of each stage in `1f761dac`, in ms. `e82adefd` has no such metric.
 
