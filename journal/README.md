@@ -202,6 +202,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-restores](check-of-restores.md) | An independent check of restores, promotions and imports | Record of runs |
 | [check-of-the-later-changes](check-of-the-later-changes.md) | An independent check of the later changes | Record of runs |
 | [check-after-format-6](check-after-format-6.md) | The check after entry format 6 | Record of runs |
+| [cost-of-format-6](cost-of-format-6.md) | What entry format 6 and its fixes cost | Record of runs |
 
 ## Experiments and paths not taken
 
