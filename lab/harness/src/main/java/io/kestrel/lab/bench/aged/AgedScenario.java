@@ -54,6 +54,9 @@ public final class AgedScenario implements Scenario {
     /** Two runs whose rates are within this share of each other count as having the same. */
     private static final double SAME_RATE = 0.05;
 
+    /** Saves a third of a run's time, and leaves {@code slowdown} unmeasured. */
+    private static final boolean SKIP_EMPTY_LOG = Boolean.getBoolean("kestrel.bench.skipEmptyLog");
+
     private static final int QUESTIONS_ABOUT_THE_PAST = 100;
 
     /** The scrubber opens a few. */
@@ -126,7 +129,7 @@ public final class AgedScenario implements Scenario {
         Phase aged = onTheModel(run, model, plan, length, episode, floorMs);
         if (!run.report().auditPassed()) return;
         double shortLogMs = Double.NaN;
-        if (carried(run, aged, plan)) {
+        if (!SKIP_EMPTY_LOG && carried(run, aged, plan)) {
             Phase fresh = onAnEmptyLog(run, Fans.of(model, plan), plan, length);
             if (carried(run, fresh, plan)) shortLogMs = settledP99Ms(fresh);
         }
@@ -301,6 +304,7 @@ public final class AgedScenario implements Scenario {
                                 "p99Ms",
                                 phase.bystanderP99Ms(Duration.ZERO, FIRST_SECOND))))
                 .figure("coldP99Ms", coldMs)
+                .figure("p50Ms", Figures.percentile(phase.groups(), 50))
                 .figure("p99Ms", p99Ms)
                 .figure("p999Ms", Figures.percentile(phase.groups(), 99.9))
                 .figure("worstP99Ms", worstMs)
