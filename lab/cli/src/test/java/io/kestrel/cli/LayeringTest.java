@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -13,6 +14,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.GeneratedFile;
 import com.google.protobuf.MessageOrBuilder;
+import com.tngtech.archunit.core.domain.AccessTarget.CodeUnitAccessTarget;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -31,6 +34,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -190,6 +194,56 @@ class LayeringTest {
                 .orShould()
                 .callMethod(Instant.class, "now")
                 .check(KESTREL);
+    }
+
+    /** So that a simulation can run it on one thread, from a seed. */
+    @Test
+    void thePathOfAnAppendHasItsClockThreadsRandomnessAndPeersFromOutside() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        packages("node.commit", "node.confirm", "node.bundle", "node.followup", "node.declined"))
+                .should()
+                .accessTargetWhere(describe(
+                        "the machine's own clock, threads, randomness or sockets", LayeringTest::reachesForTheMachine))
+                .check(KESTREL);
+    }
+
+    private static boolean reachesForTheMachine(JavaAccess<?> access) {
+        String name = access.getTarget().getName();
+        String owner = access.getTargetOwner().getSimpleName();
+        List<JavaClass> parameters =
+                access.getTarget() instanceof CodeUnitAccessTarget called ? called.getRawParameterTypes() : List.of();
+        boolean isMade = name.equals("<init>");
+        return switch (owner) {
+            case "System" -> name.equals("nanoTime") || name.equals("currentTimeMillis");
+            case "Instant" -> name.equals("now");
+            case "Clock",
+                    "InstantSource",
+                    "LockSupport",
+                    "Executors",
+                    "ForkJoinPool",
+                    "ThreadLocalRandom",
+                    "SecureRandom",
+                    "PeerNetwork",
+                    "Loop",
+                    "FairThreads",
+                    "Indexer" -> true;
+            // The one exception only compares threads.
+            case "Thread" -> !access.getOriginOwner().getSimpleName().equals("PendingAppend");
+            case "ThreadPoolExecutor", "ScheduledThreadPoolExecutor", "Timer" -> isMade;
+            case "Random", "SplittableRandom" -> isMade && parameters.isEmpty();
+            case "TimeLimit" -> !name.equals("spend");
+            case "Caller" ->
+                name.equals("within")
+                        || (name.equals("nanosLeft") && parameters.isEmpty())
+                        || (name.equals("forAtMost") && parameters.size() == 1);
+            case "CompletableFuture" ->
+                Set.of("join", "get", "orTimeout", "completeOnTimeout", "delayedExecutor")
+                                .contains(name)
+                        || (name.endsWith("Async") && !parameters.getLast().isEquivalentTo(Executor.class));
+            default -> false;
+        };
     }
 
     @Test

@@ -17,8 +17,8 @@ import io.kestrel.node.archive.ArchiveVerdict;
 import io.kestrel.node.archive.Archiver;
 import io.kestrel.node.archive.LossGuard;
 import io.kestrel.node.archive.ReplacedArchive;
+import io.kestrel.node.clock.ClusterClock;
 import io.kestrel.node.commit.Appends;
-import io.kestrel.node.commit.ClusterClock;
 import io.kestrel.node.config.ArchiveOptions;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
@@ -57,6 +57,7 @@ import io.kestrel.node.watch.ServingWatch;
 import io.kestrel.node.watch.StatusCollector;
 import io.kestrel.node.watch.TopCollector;
 import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Workers;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -149,7 +150,8 @@ final class NodeRuntime implements AutoCloseable {
             consensus.resume(promise);
         ChainHead bootHead = healing.onceReadable(() -> log.chainAt(consensus.bootIndex()));
 
-        workers = own(Workers.start(size.workerThreads(), new Failures(this::onDamage), config.onFatal()));
+        workers = own(Workers.start(
+                NodeEnvironment.SYSTEM, size.workerThreads(), new Failures(this::onDamage), config.onFatal()));
         AppliedLog applied = new AppliedLog(log, bootHead, consensus::durableIndex, size.recentBytes());
         IndexedLog indexed = new IndexedLog(workers.deadlines(), workers.answers());
         Indexer indexer = own(new Indexer(

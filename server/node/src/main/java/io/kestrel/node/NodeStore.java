@@ -82,7 +82,13 @@ record NodeStore(
         return traffic.read(reads.inPool(
                 Consistency.FRESH,
                 caller,
-                view -> DryRuns.of(append, receiptHolds, view, report.state().applied(), caller.charge())));
+                view -> DryRuns.of(
+                        append,
+                        receiptHolds,
+                        view,
+                        report.state().applied(),
+                        caller.charge(),
+                        System.currentTimeMillis())));
     }
 
     @Override

@@ -30,7 +30,6 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.FollowUps;
 import io.kestrel.node.declined.RuleForecasts;
 import io.kestrel.node.state.AppliedBatches;
-import io.kestrel.node.work.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,7 +148,8 @@ class DeclinedFollowUpsTest {
                 LongStream.range(0, 50).mapToObj(n -> 501 + 10 * n).toList();
         assertThat(atRisk(rule)).isEqualTo(expected);
 
-        try (var small = new RuleForecasts(nodes.node("n1").state(), new Failures(_ -> {}), 1024)) {
+        try (var small =
+                new RuleForecasts(nodes.node("n1").state(), nodes.node("n1").workers(), 1024)) {
             assertThat(pages((_, after) -> small.page(rule, after, caller())))
                     .containsExactlyInAnyOrderElementsOf(expected)
                     .isNotEqualTo(expected);

@@ -30,6 +30,7 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.FairThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -125,7 +126,7 @@ class ExpensiveQueryTest {
             while (!enough.get()) view.count(BOTH, 0, Long.MAX_VALUE);
             return view.count(BOTH, 0, Long.MAX_VALUE);
         };
-        try (FairPool pool = new FairPool("test", 2, new Failures(_ -> {}))) {
+        try (FairPool pool = new FairThreads("test", 2, new Failures(_ -> {}))) {
             List<CompletableFuture<Long>> walks = IntStream.range(0, 3)
                     .mapToObj(client -> pool.submit(Caller.within(client, Duration.ofHours(1)), walk))
                     .toList();
@@ -151,7 +152,7 @@ class ExpensiveQueryTest {
             while (!enough.get()) view.count(BOTH, 0, Long.MAX_VALUE);
             return view.count(BOTH, 0, Long.MAX_VALUE);
         };
-        try (FairPool pool = new FairPool("test", 1, new Failures(_ -> {}))) {
+        try (FairPool pool = new FairThreads("test", 1, new Failures(_ -> {}))) {
             CompletableFuture<Long> count = pool.submit(caller, walk);
 
             assertThat(pool.submit(caller, () -> "answered")).succeedsWithin(Duration.ofSeconds(60));

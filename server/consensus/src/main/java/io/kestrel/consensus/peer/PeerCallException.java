@@ -9,7 +9,7 @@ public final class PeerCallException extends RuntimeException {
     private final boolean mayHaveArrived;
     private final boolean refused;
 
-    PeerCallException(String message, boolean mayHaveArrived) {
+    public PeerCallException(String message, boolean mayHaveArrived) {
         this(message, mayHaveArrived, false);
     }
 

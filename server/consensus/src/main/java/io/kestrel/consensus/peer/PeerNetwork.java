@@ -43,7 +43,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's third port, and its calls to those of others. Connections are made when first needed, and again after they fail. */
-public final class PeerNetwork implements AutoCloseable {
+public final class PeerNetwork implements Peers, AutoCloseable {
     /** Services below this number belong to consensus. The highest is 255. */
     public static final int FIRST_NODE_SERVICE = 16;
 
@@ -160,6 +160,7 @@ public final class PeerNetwork implements AutoCloseable {
                 : Integer.MAX_VALUE;
     }
 
+    @Override
     public Member self() {
         return options.self();
     }
@@ -186,7 +187,7 @@ public final class PeerNetwork implements AutoCloseable {
         return history;
     }
 
-    /** Replaces any earlier handler of this service. */
+    @Override
     public void serve(int service, Handler handler) {
         services.put(requireService(service), new InboundConnection.Service(handler, false));
     }
@@ -201,17 +202,7 @@ public final class PeerNetwork implements AutoCloseable {
         services.remove(service);
     }
 
-    /** Never blocks, though a small request is written to the socket on this thread. Fails only with {@link PeerCallException}. The request must not be changed afterwards. */
-    public CompletableFuture<byte[]> call(String peerAddress, int service, byte[] request, Duration timeout) {
-        return call(peerAddress, Lane.CALLS, service, request, timeout);
-    }
-
-    public CompletableFuture<byte[]> call(
-            String peerAddress, Lane lane, int service, byte[] request, Duration timeout) {
-        return call(peerAddress, lane, service, request, List.of(), timeout);
-    }
-
-    /** The peer gets {@code request} and then {@code tail} as one request. The tail is never copied whole, and must not change. */
+    @Override
     public CompletableFuture<byte[]> call(
             String peerAddress, Lane lane, int service, byte[] request, List<ByteBuffer> tail, Duration timeout) {
         return call(new Route(peerAddress, lane, history, false), service, request, tail, timeout, false);
@@ -242,7 +233,7 @@ public final class PeerNetwork implements AutoCloseable {
         }
     }
 
-    /** A small call whose answer is not sent. Nobody learns whether it arrived. */
+    @Override
     public void tell(String peerAddress, Lane lane, int service, byte[] request) {
         try {
             connectionFor(new Route(peerAddress, lane, history, false), request.length)
@@ -337,7 +328,7 @@ public final class PeerNetwork implements AutoCloseable {
         return addresses;
     }
 
-    /** What the node at this address could speak and read when this one last connected to it. */
+    @Override
     public @Nullable Versions versionsAt(String peerAddress) {
         Hello hello = heardAt.get(peerAddress);
         return hello == null || isForeign(hello) ? null : hello.versions();

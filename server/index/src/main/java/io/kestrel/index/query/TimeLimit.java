@@ -1,11 +1,13 @@
 package io.kestrel.index.query;
 
 import io.kestrel.index.api.OutOfTimeException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Ends or pauses long walks. Several tags together can cost a step for each event that carries one, and no query shows that. */
 public final class TimeLimit {
+    private static final LongSupplier SYSTEM_CLOCK = System::nanoTime;
     private static final long BRIEF_NANOS = 200_000;
     private static final int STEPS_BETWEEN_CHECKS = 256;
     /** A millisecond or two. Steps and not time, so that a cheap question is not taken for a long one when the cores are short. */
@@ -17,12 +19,14 @@ public final class TimeLimit {
      */
     private static final ThreadLocal<@Nullable TimeLimit> CURRENT = new ThreadLocal<>();
 
+    private final LongSupplier clock;
     private final long deadlineNanos;
     private final Runnable pause;
     private int stepsSinceCheck;
     private int stepsSincePause;
 
-    private TimeLimit(long deadlineNanos, Runnable pause) {
+    private TimeLimit(LongSupplier clock, long deadlineNanos, Runnable pause) {
+        this.clock = clock;
         this.deadlineNanos = deadlineNanos;
         this.pause = pause;
     }
@@ -34,8 +38,13 @@ public final class TimeLimit {
 
     /** @param pause runs after each stretch of a long walk, with no lock of the index held. It may block or throw. */
     public static <T> T until(long deadlineNanos, Runnable pause, Supplier<T> work) {
+        return until(SYSTEM_CLOCK, deadlineNanos, pause, work);
+    }
+
+    /** The same, with the deadline on another clock. */
+    public static <T> T until(LongSupplier clock, long deadlineNanos, Runnable pause, Supplier<T> work) {
         TimeLimit outer = CURRENT.get();
-        CURRENT.set(new TimeLimit(deadlineNanos, pause));
+        CURRENT.set(new TimeLimit(clock, deadlineNanos, pause));
         try {
             return work.get();
         } finally {
@@ -58,7 +67,7 @@ public final class TimeLimit {
         if (stepsSinceCheck < STEPS_BETWEEN_CHECKS) return;
         stepsSincePause += stepsSinceCheck;
         stepsSinceCheck = 0;
-        if (System.nanoTime() - deadlineNanos > 0) throw new OutOfTimeException();
+        if (clock.getAsLong() - deadlineNanos > 0) throw new OutOfTimeException();
         if (stepsSincePause < STEPS_BETWEEN_PAUSES) return;
         stepsSincePause = 0;
         pause.run();

@@ -56,11 +56,18 @@ public record Caller(
 
     /** For a step that the call can do without. It leaves the other steps at least half of the time. */
     public Caller forAtMost(Duration limit) {
-        return new Caller(
-                client, System.nanoTime() + Math.min(limit.toNanos(), nanosLeft() / 2), charge, writer, order);
+        return forAtMost(limit, System.nanoTime());
+    }
+
+    public Caller forAtMost(Duration limit, long nowNanos) {
+        return new Caller(client, nowNanos + Math.min(limit.toNanos(), nanosLeft(nowNanos) / 2), charge, writer, order);
     }
 
     public long nanosLeft() {
-        return deadlineNanos - System.nanoTime();
+        return nanosLeft(System.nanoTime());
+    }
+
+    public long nanosLeft(long nowNanos) {
+        return deadlineNanos - nowNanos;
     }
 }

@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
@@ -16,6 +16,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.clock.LogClock;
 import io.kestrel.node.confirm.CrossCheck;
 import io.kestrel.node.confirm.IndexDisputes;
 import io.kestrel.node.consumer.Dealer;
@@ -30,6 +31,7 @@ import io.kestrel.node.followup.LargerLeaderSearch;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -71,9 +73,9 @@ public final class Appends implements AutoCloseable {
 
     public Appends(
             CommitTuning tuning,
-            ClusterClock clock,
+            LogClock clock,
             Consensus consensus,
-            PeerNetwork network,
+            Peers network,
             LocalState state,
             ReadIndex readIndex,
             Workers workers,
@@ -83,6 +85,7 @@ public final class Appends implements AutoCloseable {
         this.diskHasRoom = state.log()::hasRoom;
         this.writableFormat = consensus::writableFormat;
         this.workers = workers;
+        NodeEnvironment env = workers.env();
 
         this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers);
 
@@ -101,15 +104,16 @@ public final class Appends implements AutoCloseable {
                 this::resolveAgain,
                 workers.deadlines(),
                 workers.onFatal());
-        this.disputes = new IndexDisputes(consensus, network, state.indexer(), workers.deadlines());
+        this.disputes = new IndexDisputes(consensus, network, state.audits(), workers.deadlines());
         this.crossCheck = new CrossCheck(consensus, network, state.indexed(), this::rulesAt, disputes, workers);
-        this.fronts = new FrontChecks(consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves());
-        var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, System::nanoTime);
+        this.fronts =
+                new FrontChecks(env, consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves());
+        var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, env::nanoTime);
         this.resolver = new Resolver(state, readIndex, workers, commitLoop, unfinished, fronts, crossCheck);
 
         var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
         this.asLeader = largeAppends::pass;
-        this.forecasts = new RuleForecasts(state, workers.failures(), RuleForecasts.USUAL_TABLE_BYTES);
+        this.forecasts = new RuleForecasts(state, workers, RuleForecasts.USUAL_TABLE_BYTES);
         this.ruleGuard = new RuleGuard(
                 forecasts, commitLoop.epochs(), workers.failures(), pending -> turns.admit(pending, asLeader));
         this.declinedWatch = new DeclinedWatch(
@@ -126,7 +130,7 @@ public final class Appends implements AutoCloseable {
 
         this.followUps = new FollowUpTimer(
                 new FollowUpTools(state, memory, crossCheck, workers),
-                new LargerLeaderSearch(consensus, network.self().id()),
+                new LargerLeaderSearch(env, consensus, network.self().id()),
                 this::followUpStep,
                 delays,
                 commitLoop::signal);
@@ -145,7 +149,7 @@ public final class Appends implements AutoCloseable {
     }
 
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
-        return begin(new PendingAppend(group, caller));
+        return begin(new PendingAppend(group, caller, workers.env().nanoTime()));
     }
 
     public void leftGateway(long arrivalNanos) {
@@ -154,17 +158,19 @@ public final class Appends implements AutoCloseable {
 
     /** Gives the position after which the change holds. */
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return begin(new PendingAppend(change, caller)).thenApply(answers -> switch (answers.getFirst()) {
-            case AppendResult.Declined keyClosed -> keyClosed.position();
-            case AppendResult.Refused refused -> throw new UnavailableException(refused.reason(), refused.retryAfter());
-            case AppendResult.Unknown unknown ->
-                throw new UnavailableException(
-                        "the rule may or may not change: " + unknown.reason(),
-                        Unavailable.leaderChanged().retryAfter());
-            case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
-            case AppendResult.Committed _, AppendResult.Conflict _ ->
-                throw InvalidRequestException.malformed("key", "is in use; choose another");
-        });
+        return begin(new PendingAppend(change, caller, workers.env().nanoTime()))
+                .thenApply(answers -> switch (answers.getFirst()) {
+                    case AppendResult.Declined keyClosed -> keyClosed.position();
+                    case AppendResult.Refused refused ->
+                        throw new UnavailableException(refused.reason(), refused.retryAfter());
+                    case AppendResult.Unknown unknown ->
+                        throw new UnavailableException(
+                                "the rule may or may not change: " + unknown.reason(),
+                                Unavailable.leaderChanged().retryAfter());
+                    case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
+                    case AppendResult.Committed _, AppendResult.Conflict _ ->
+                        throw InvalidRequestException.malformed("key", "is in use; choose another");
+                });
     }
 
     /** The number of rules, and what those that this node has applied as the leader have been doing. */

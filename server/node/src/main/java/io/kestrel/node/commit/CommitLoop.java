@@ -15,6 +15,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
+import io.kestrel.node.clock.LogClock;
 import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.followup.DeclinedStep;
@@ -23,6 +24,8 @@ import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.NodeEnvironment;
+import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
@@ -33,7 +36,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -75,24 +77,25 @@ final class CommitLoop implements AutoCloseable {
             false,
             Verdict.EVERYTHING);
 
+    private final NodeEnvironment env;
     private final Inbox inbox;
     private final OrderGate order;
     private final CommitTuning tuning;
     private final Consensus consensus;
     private final AppliedLog applied;
     private final IndexedLog indexed;
-    private final ClusterClock clock;
+    private final LogClock clock;
     private final Answers answers;
     private final Predicate<PendingAppend> tryToCatchUp;
     private final Consumer<PendingAppend> resolveAgain;
     private final Epochs epochs;
     private final BatchWriter draft = new BatchWriter();
     private final Proposer proposer;
-    private final Loop loop;
+    private final Runner loop;
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
-    private long dueNanos = System.nanoTime();
-    private long eventlessDueNanos = System.nanoTime();
+    private long dueNanos;
+    private long eventlessDueNanos;
     private long draftMillis = NOT_FIXED;
     /** Weak, since a follower has no use for its sequencer. */
     private WeakReference<@Nullable Epoch> sequenced = new WeakReference<>(null);
@@ -105,13 +108,16 @@ final class CommitLoop implements AutoCloseable {
             Consensus consensus,
             AppliedLog applied,
             IndexedLog indexed,
-            ClusterClock clock,
+            LogClock clock,
             DelayHost delays,
             Answers answers,
             Predicate<PendingAppend> tryToCatchUp,
             Consumer<PendingAppend> resolveAgain,
             Deadlines deadlines,
             Consumer<Throwable> onFatal) {
+        this.env = deadlines.env();
+        this.dueNanos = env.nanoTime();
+        this.eventlessDueNanos = env.nanoTime();
         this.tuning = tuning;
         this.consensus = consensus;
         this.applied = applied;
@@ -120,10 +126,10 @@ final class CommitLoop implements AutoCloseable {
         this.answers = answers;
         this.tryToCatchUp = tryToCatchUp;
         this.resolveAgain = resolveAgain;
-        this.inbox = new Inbox(tuning, System::nanoTime);
-        this.order = new OrderGate(inbox::putBack);
-        this.proposer = new Proposer(consensus, onFatal);
-        this.loop = new Loop("commit", this::turn, onFatal);
+        this.inbox = new Inbox(tuning, env::nanoTime);
+        this.order = new OrderGate(env, inbox::putBack);
+        this.proposer = new Proposer(env, consensus, onFatal);
+        this.loop = env.newLoop("commit", this::turn, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, delays, deadlines, loop::wake);
         loop.start();
     }
@@ -187,7 +193,7 @@ final class CommitLoop implements AutoCloseable {
 
     private long turn() {
         while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.take();
-        boolean someAreHeld = order.refuseOverdue(System.nanoTime());
+        boolean someAreHeld = order.refuseOverdue(env.nanoTime());
         Epoch epoch = epochs.current();
         if (inbox.isEmpty() && (epoch == null || !epoch.hasWork()))
             return someAreHeld ? STALLED_NANOS : Loop.UNTIL_SIGNALLED;
@@ -252,7 +258,7 @@ final class CommitLoop implements AutoCloseable {
         addDelayedWork(epoch, sequencer);
         epoch.rules = sequencer.rules();
         // A batch costs the same hand-overs and syncs whatever its size, so under load the next one gathers.
-        dueNanos = System.nanoTime()
+        dueNanos = env.nanoTime()
                 + tuning.batchInterval().toNanos() * (sequencer.tip() - tipBefore >= BUSY_EVENTS ? 2 : 1);
 
         // A batch of their own round proves as much as a confirmation, and keeps a bundle's verdicts together.
@@ -375,16 +381,16 @@ final class CommitLoop implements AutoCloseable {
 
     /** A batch of no events moves the log's time on by a millisecond at least, so more of them would run it ahead of the clocks. */
     private void awaitNextMillisecond() {
-        while (eventlessDueNanos - System.nanoTime() > 0) LockSupport.parkNanos(eventlessDueNanos - System.nanoTime());
-        eventlessDueNanos = System.nanoTime() + MILLISECOND_NANOS;
+        while (eventlessDueNanos - env.nanoTime() > 0) env.pause(eventlessDueNanos - env.nanoTime());
+        eventlessDueNanos = env.nanoTime() + MILLISECOND_NANOS;
     }
 
     private @Nullable PendingAppend takeUntilDue(Sequencer sequencer) {
         while (inbox.isEmpty()) {
-            long leftNanos = dueNanos - System.nanoTime();
+            long leftNanos = dueNanos - env.nanoTime();
             if (leftNanos <= 0) return null;
             draft.packAhead();
-            LockSupport.parkNanos(Math.min(leftNanos, tuning.batchInterval().toNanos() / PASSES_AN_INTERVAL));
+            env.pause(Math.min(leftNanos, tuning.batchInterval().toNanos() / PASSES_AN_INTERVAL));
         }
         inbox.lookAhead(sequencer);
         return inbox.take();

@@ -3,7 +3,6 @@ package io.kestrel.node.commit;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.admission.ReasonSize;
@@ -15,6 +14,7 @@ import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.ChargedGrant;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
@@ -40,13 +40,14 @@ final class ConfirmationService implements PeerNetwork.Handler {
 
     private static final Duration PROGRESS_OUTLIVES_ANSWER = Duration.ofSeconds(10);
 
+    private final NodeEnvironment env;
     private final LocalState state;
     private final BooleanSupplier isIndexDisputed;
     private final RemoteCallers callers;
     private final MemoryAccount.Share bundles;
     private final Workers workers;
     private final UnfinishedChecks unfinished;
-    private final IndexLag lag = new IndexLag(System::nanoTime);
+    private final IndexLag lag;
 
     ConfirmationService(
             LocalState state,
@@ -55,6 +56,8 @@ final class ConfirmationService implements PeerNetwork.Handler {
             MemoryAccount memory,
             UnfinishedChecks unfinished,
             Workers workers) {
+        this.env = workers.env();
+        this.lag = new IndexLag(env::nanoTime);
         this.state = state;
         this.isIndexDisputed = isIndexDisputed;
         this.callers = callers;
@@ -78,11 +81,11 @@ final class ConfirmationService implements PeerNetwork.Handler {
         if (state.indexed().current() == null) return sayItLags();
 
         ConfirmRequest.Part first = request.parts().getFirst();
-        var sender = new Caller(first.client(), System.nanoTime() + first.nanosLeft());
+        var sender = new Caller(first.client(), env.nanoTime() + first.nanosLeft());
         Caller caller = request.isQuick() ? sender.holding(bundles.open()) : callers.open(sender);
         if (!caller.charge().tryGrow(bytes.length)) return say(Opinion.None.BUSY);
         return state.indexed()
-                .reach(request.position(), request.timestampMillis(), System.nanoTime() + LONGEST_WAIT_FOR_INDEX_NANOS)
+                .reach(request.position(), request.timestampMillis(), env.nanoTime() + LONGEST_WAIT_FOR_INDEX_NANOS)
                 .handle((view, behind) -> {
                     if (behind != null) return sayItLags();
                     lag.onCaughtUp();
@@ -100,14 +103,14 @@ final class ConfirmationService implements PeerNetwork.Handler {
         IndexedLog indexed = state.indexed();
         IndexLag.State now = state.readiness().isReady() ? IndexLag.State.BEHIND : IndexLag.State.NOT_READY;
         if (indexed.current() == null
-                && (indexed.generation() > 0 || state.indexer().isAuditing())) now = IndexLag.State.LOST;
+                && (indexed.generation() > 0 || state.audits().isAuditing())) now = IndexLag.State.LOST;
         return say(lag.answer(now, indexed.end()));
     }
 
     /** The time limit bounds its memory too. */
     private Opinion findBriefly(ConfirmRequest.Part part, IndexView view) {
         try {
-            return TimeLimit.briefly(() -> find(new Findings(Intake.read(part.body(), part.isLone())), part, view));
+            return env.briefly(() -> find(new Findings(Intake.read(part.body(), part.isLone())), part, view));
         } catch (OutOfTimeException _) {
             return Opinion.None.NEEDS_TIME;
         } catch (RuntimeException failure) {
@@ -138,10 +141,10 @@ final class ConfirmationService implements PeerNetwork.Handler {
         if (earlier != null && earlier.reach() <= part.asOf())
             findings.continueFrom(earlier, view.end().rules());
         try {
-            long beganNanos = System.nanoTime();
+            long beganNanos = env.nanoTime();
             Opinion opinion = find(findings, part, view);
             // The append's time may have run out meanwhile, and then its resend brings the same question.
-            if (earlier != null || System.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS) {
+            if (earlier != null || env.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS) {
                 CheckProgress progress = findings.progress();
                 if (earlier != null || progress.bytes() <= MOST_KEPT_BYTES)
                     unfinished.save(key, caller.token(), generation, progress);

@@ -2,7 +2,6 @@ package io.kestrel.node.commit;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.BrokenClause;
 import io.kestrel.model.AppendResult.Conflict;
@@ -15,6 +14,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.node.read.PageReader;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.sequencer.flat.Decoded;
 import io.kestrel.sequencer.turns.Loss;
 import io.kestrel.sequencer.turns.Sender;
@@ -49,9 +49,9 @@ record ConflictedAppend(
     }
 
     /** @throws OutOfTimeException if it would hold up the thread through which every other loser passes */
-    Loss loss(IndexView view) {
-        return TimeLimit.until(
-                System.nanoTime() + MOST_LOSS_NANOS,
+    Loss loss(IndexView view, NodeEnvironment env) {
+        return env.until(
+                env.nanoTime() + MOST_LOSS_NANOS,
                 () -> Loss.of(
                         clause(),
                         broken,

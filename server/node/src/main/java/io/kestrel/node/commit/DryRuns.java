@@ -36,12 +36,12 @@ public final class DryRuns {
     private DryRuns() {}
 
     /** It may read the disk. */
-    public static DryRun of(FlatGroup append, boolean receiptHolds, IndexView view, AppliedLog applied, Charge charge) {
+    public static DryRun of(
+            FlatGroup append, boolean receiptHolds, IndexView view, AppliedLog applied, Charge charge, long nowMillis) {
         var history = new IndexHistory(view);
         RuleSet rules = view.end().rules();
         Findings findings = new Findings(append, _ -> {}, new ChargedGrant(charge)).advance(history, rules);
-        long timestampMillis =
-                Math.max(System.currentTimeMillis(), view.end().chain().timestampMillis());
+        long timestampMillis = Math.max(nowMillis, view.end().chain().timestampMillis());
         AppendResult verdict = null;
         if (findings.isRepeat() || findings.furthestAfter() <= findings.asOf()) {
             var sequencer = new Sequencer(history, rules, WindowSize.SMALLEST, new RuleActivity());

@@ -3,7 +3,6 @@ package io.kestrel.node.commit;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.bundle.Forwarded;
@@ -39,7 +38,10 @@ record Front(
         } catch (OutOfTimeException miss) {
             if (!Findings.areQuickToGather(pending.group) || state.readiness().defersToOthers()) onward.accept(pending);
             else if (!workers.coldLookUps().offer(miss, pending.caller, new Cold(this, pending)))
-                resolveInPool(pending, pending.caller.forAtMost(ColdLookUps.LONGEST_WAIT));
+                resolveInPool(
+                        pending,
+                        pending.caller.forAtMost(
+                                ColdLookUps.LONGEST_WAIT, workers.env().nanoTime()));
         }
     }
 
@@ -51,7 +53,7 @@ record Front(
 
         @Override
         public void goToPool(Caller hurried) {
-            if (hurried.nanosLeft() > 0) front.resolveInPool(pending, hurried);
+            if (hurried.nanosLeft(front.workers.env().nanoTime()) > 0) front.resolveInPool(pending, hurried);
             else front.onward.accept(pending);
         }
     }
@@ -60,7 +62,8 @@ record Front(
     private void resolveFromMemory(PendingAppend pending) {
         try {
             if (pending.isSmall() && consensus.role() != NodeStatus.Role.REPLICA && !isIndexDisputed.getAsBoolean())
-                TimeLimit.briefly(() -> gather(pending, state.indexed().view().withoutFileReads()));
+                workers.env()
+                        .briefly(() -> gather(pending, state.indexed().view().withoutFileReads()));
         } catch (OutOfTimeException needsTheDisk) {
             throw needsTheDisk;
         } catch (RuntimeException failure) {

@@ -6,6 +6,7 @@ import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.sequencer.Findings;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class FrontChecks {
     /** What a front says that its index has found. */
     record Claim(String front, Epoch.Head head, ByteBuffer counts) {}
 
+    private final NodeEnvironment env;
     private final LongAdder adopted = new LongAdder();
     private final LongAdder unplaced = new LongAdder();
     private final Consensus consensus;
@@ -33,7 +35,13 @@ final class FrontChecks {
     private final IndexedLog indexed;
     private final FairPool pool;
 
-    FrontChecks(Consensus consensus, Supplier<@Nullable Epoch> currentEpoch, IndexedLog indexed, FairPool pool) {
+    FrontChecks(
+            NodeEnvironment env,
+            Consensus consensus,
+            Supplier<@Nullable Epoch> currentEpoch,
+            IndexedLog indexed,
+            FairPool pool) {
+        this.env = env;
         this.consensus = consensus;
         this.currentEpoch = currentEpoch;
         this.indexed = indexed;
@@ -65,7 +73,9 @@ final class FrontChecks {
         }
         var _ = indexed.reach(
                         head.position(),
-                        pending.caller.forAtMost(LONGEST_WAIT_FOR_INDEX).deadlineNanos())
+                        pending.caller
+                                .forAtMost(LONGEST_WAIT_FOR_INDEX, env.nanoTime())
+                                .deadlineNanos())
                 .whenComplete((_, behind) -> {
                     if (behind == null) onward.accept(pending);
                     else pending.takeTurn(pool, onward);

@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Limits;
 import io.kestrel.model.RuleChange;
@@ -29,7 +29,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** Takes in the bundles of other nodes. A request that must wait does so in a fair queue, and not in the socket, where it could not be shed. */
-record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, FrontChecks fronts, Workers workers) {
+record Intake(Peers network, RemoteCallers callers, Receipts receipts, FrontChecks fronts, Workers workers) {
 
     /** @param onward takes each request as if a client had brought it here */
     void serve(int service, Consumer<PendingAppend> onward) {
@@ -39,7 +39,7 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Fro
     private CompletableFuture<byte[]> take(Bundle bundle, boolean isRelayed, Consumer<PendingAppend> onward) {
         Receipts.Receipt receipt = receipts.open(bundle.requests().size());
         boolean isFromVoter = !isRelayed && fronts.isVoter(bundle.front());
-        long nowNanos = System.nanoTime();
+        long nowNanos = workers.env().nanoTime();
 
         for (int i = 0; i < bundle.requests().size(); i++) {
             int number = i;
@@ -72,13 +72,17 @@ record Intake(PeerNetwork network, RemoteCallers callers, Receipts receipts, Fro
         PendingAppend pending;
         try {
             pending = request.kind() == Forwarded.Kind.RULE_CHANGE
-                    ? new PendingAppend(decodeRuleChange(request.body()), caller)
+                    ? new PendingAppend(
+                            decodeRuleChange(request.body()),
+                            caller,
+                            workers.env().nanoTime())
                     : new PendingAppend(
                             layOut(
                                     request.body(),
                                     request.kind() == Forwarded.Kind.APPEND,
                                     bytes -> growTo(caller.charge(), bytes)),
-                            caller);
+                            caller,
+                            workers.env().nanoTime());
         } catch (UnavailableException noRoom) {
             return refuse(noRoom);
         } catch (IOException | RuntimeException _) {

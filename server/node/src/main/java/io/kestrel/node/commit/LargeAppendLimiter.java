@@ -1,6 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.NodeEnvironment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class LargeAppendLimiter {
 
     private static final long LONGEST_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final NodeEnvironment env;
     private final int roomBytes;
     private final Deadlines deadlines;
     private final Consumer<PendingAppend> onward;
@@ -31,10 +33,12 @@ final class LargeAppendLimiter {
     private final LinkedHashMap<Long, ArrayDeque<PendingAppend>> waiting = new LinkedHashMap<>();
 
     private volatile boolean sawSmall;
-    private long sawSmallNanos = System.nanoTime() - COMPANY_NANOS;
+    private long sawSmallNanos;
     private long takenBytes;
 
     LargeAppendLimiter(int roomBytes, Deadlines deadlines, Consumer<PendingAppend> onward) {
+        this.env = deadlines.env();
+        this.sawSmallNanos = env.nanoTime() - COMPANY_NANOS;
         this.roomBytes = roomBytes;
         this.deadlines = deadlines;
         this.onward = onward;
@@ -71,7 +75,7 @@ final class LargeAppendLimiter {
     /** What one append has taken. */
     private final class Room implements Deadlines.Watched {
         private final PendingAppend pending;
-        private final long takenNanos = System.nanoTime();
+        private final long takenNanos = env.nanoTime();
         private final AtomicBoolean isTaken = new AtomicBoolean(true);
 
         Room(PendingAppend pending) {
@@ -86,7 +90,7 @@ final class LargeAppendLimiter {
         }
 
         void rest() {
-            deadlines.after(Duration.ofNanos(Math.min(System.nanoTime() - takenNanos, LONGEST_REST_NANOS)), this::free);
+            deadlines.after(Duration.ofNanos(Math.min(env.nanoTime() - takenNanos, LONGEST_REST_NANOS)), this::free);
         }
 
         private void free() {
@@ -123,7 +127,7 @@ final class LargeAppendLimiter {
     }
 
     private boolean hasCompany() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = env.nanoTime();
         if (sawSmall) sawSmallNanos = nowNanos;
         sawSmall = false;
         return nowNanos - sawSmallNanos < COMPANY_NANOS;

@@ -1,6 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.protocol.CallOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -30,13 +31,15 @@ final class OrderGate {
 
     private record Hold(long predecessor, long sinceNanos) {}
 
+    private final NodeEnvironment env;
     private final SequencedMap<PendingAppend, Hold> held = new LinkedHashMap<>();
     private final Map<Long, Queue<PendingAppend>> byPredecessor = new HashMap<>();
     private final Consumer<PendingAppend> release;
     private Set<Long> judged = new HashSet<>();
     private Set<Long> judgedEarlier = new HashSet<>();
 
-    OrderGate(Consumer<PendingAppend> release) {
+    OrderGate(NodeEnvironment env, Consumer<PendingAppend> release) {
+        this.env = env;
         this.release = release;
     }
 
@@ -51,7 +54,7 @@ final class OrderGate {
         for (int i = 0; i < order.predecessorCount(); i++) {
             long predecessor = order.predecessor(i);
             if (judged.contains(predecessor) || judgedEarlier.contains(predecessor)) continue;
-            held.put(pending, new Hold(predecessor, System.nanoTime()));
+            held.put(pending, new Hold(predecessor, env.nanoTime()));
             byPredecessor.computeIfAbsent(predecessor, _ -> new ArrayDeque<>(1)).add(pending);
             return true;
         }

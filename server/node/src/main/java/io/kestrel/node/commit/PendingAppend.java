@@ -99,16 +99,16 @@ final class PendingAppend implements Deadlines.Watched {
     /** Only the thread that sets it can find itself here, so it need not be volatile. */
     private @Nullable Thread turnThread;
 
-    PendingAppend(FlatGroup group, Caller caller) {
-        this(group, null, caller);
+    PendingAppend(FlatGroup group, Caller caller, long nowNanos) {
+        this(group, null, caller, nowNanos);
     }
 
     /** A rule change closes a key of its own, so that no copy of it is applied again. */
-    PendingAppend(RuleChange change, Caller caller) {
-        this(FlatGroup.of(Group.abandoning(change.logKey())), change, caller);
+    PendingAppend(RuleChange change, Caller caller, long nowNanos) {
+        this(FlatGroup.of(Group.abandoning(change.logKey())), change, caller, nowNanos);
     }
 
-    private PendingAppend(FlatGroup group, @Nullable RuleChange ruleChange, Caller caller) {
+    private PendingAppend(FlatGroup group, @Nullable RuleChange ruleChange, Caller caller, long nowNanos) {
         this.ruleChange = ruleChange;
 
         this.group = group;
@@ -117,7 +117,7 @@ final class PendingAppend implements Deadlines.Watched {
         this.weightBytes = estimateBytes(group)
                 + estimateBytes(ruleChange)
                 + caller.writer().length() * group.eventCount();
-        this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft() / 8);
+        this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft(nowNanos) / 8);
     }
 
     void timeBy(AppendStages stages) {

@@ -3,6 +3,8 @@ package io.kestrel.node.commit;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.NodeEnvironment;
+import io.kestrel.node.work.Runner;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,11 +24,11 @@ final class Proposer implements AutoCloseable {
     private final Queue<Batch> kept = new ConcurrentLinkedQueue<>();
 
     private final Consensus consensus;
-    private final Loop loop;
+    private final Runner loop;
 
-    Proposer(Consensus consensus, Consumer<Throwable> onFatal) {
+    Proposer(NodeEnvironment env, Consensus consensus, Consumer<Throwable> onFatal) {
         this.consensus = consensus;
-        this.loop = new Loop("propose", this::turn, onFatal);
+        this.loop = env.newLoop("propose", this::turn, onFatal);
         loop.start();
     }
 

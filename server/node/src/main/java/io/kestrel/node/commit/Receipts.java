@@ -1,15 +1,15 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.AppendResult;
 import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -30,16 +30,20 @@ final class Receipts {
     private record Answered(int request, List<AppendResult> answers, Charge charge) {}
 
     /** Only those that have been answered in part. */
+    private final NodeEnvironment env;
+
     private final Map<Long, Receipt> byTicket = new ConcurrentHashMap<>();
     /** From a random start, so that a ticket from before a restart finds no other bundle's answers. */
-    private final AtomicLong tickets = new AtomicLong(new SecureRandom().nextLong(Long.MAX_VALUE / 2));
+    private final AtomicLong tickets;
 
     private final Deadlines deadlines;
     private final Executor afterThisRound;
     private final LongSupplier committedTerm;
 
     /** @param afterThisRound the one thread that gives a round's answers, so that a task runs when it has given them all */
-    Receipts(PeerNetwork network, Deadlines deadlines, Executor afterThisRound, LongSupplier committedTerm) {
+    Receipts(Peers network, Deadlines deadlines, Executor afterThisRound, LongSupplier committedTerm) {
+        this.env = deadlines.env();
+        this.tickets = new AtomicLong(env.randomLong() >>> 2);
         this.committedTerm = committedTerm;
         this.deadlines = deadlines;
         this.afterThisRound = afterThisRound;
@@ -117,7 +121,7 @@ final class Receipts {
             }
             if (unsent == 0) return verdicts.finish(Verdicts.COMPLETE, committedTerm.getAsLong());
 
-            sentNanos = System.nanoTime();
+            sentNanos = env.nanoTime();
             if (ticket == Verdicts.COMPLETE) {
                 ticket = tickets.incrementAndGet();
                 byTicket.put(ticket, this);

@@ -1,6 +1,6 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
@@ -38,7 +38,7 @@ final class RemoteCallers {
     private final Set<Long> justGone = ConcurrentHashMap.newKeySet();
     private final Deadlines deadlines;
 
-    RemoteCallers(PeerNetwork network, MemoryAccount memory, Deadlines deadlines) {
+    RemoteCallers(Peers network, MemoryAccount memory, Deadlines deadlines) {
         this.memory = memory;
         this.deadlines = deadlines;
         network.serve(PeerServices.CALLER_GONE, request -> {
@@ -53,7 +53,7 @@ final class RemoteCallers {
     }
 
     /** If the word is lost, the deadline ends the work. */
-    static void tellGone(PeerNetwork network, String peerAddress, long client) {
+    static void tellGone(Peers network, String peerAddress, long client) {
         byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(client).array();
         var _ = network.call(peerAddress, PeerServices.CALLER_GONE, request, PATIENT);
     }

@@ -2,6 +2,10 @@ package io.kestrel.node.commit;
 
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.work.NodeEnvironment;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,13 +21,18 @@ final class ResentChecks {
 
     /** The requests that wait for one check. */
     private static final class Waiting {
-        final Map<PendingAppend, Runnable> resends = new ConcurrentHashMap<>();
+        final Map<PendingAppend, Runnable> resends = Collections.synchronizedMap(new LinkedHashMap<>());
     }
 
+    private final NodeEnvironment env;
     private final Map<String, Waiting> running = new ConcurrentHashMap<>();
 
-    static boolean isHurried(Caller caller) {
-        return caller.nanosLeft() < LEAST_NANOS;
+    ResentChecks(NodeEnvironment env) {
+        this.env = env;
+    }
+
+    boolean isHurried(Caller caller) {
+        return caller.nanosLeft(env.nanoTime()) < LEAST_NANOS;
     }
 
     /** @param check is given the caller to work for, and completes once nothing works for that one any more */
@@ -42,11 +51,11 @@ final class ResentChecks {
 
         Charge charge = pending.caller.charge().retain();
         // With no charge of its own, since a client may close its connection after each attempt.
-        var _ = check.apply(new Caller(pending.caller.client(), System.nanoTime() + LEAST_NANOS))
+        var _ = check.apply(new Caller(pending.caller.client(), env.nanoTime() + LEAST_NANOS))
                 .whenComplete((_, _) -> {
                     charge.release();
                     running.remove(key);
-                    own.resends.values().forEach(Runnable::run);
+                    List.copyOf(own.resends.values()).forEach(Runnable::run);
                 });
     }
 }

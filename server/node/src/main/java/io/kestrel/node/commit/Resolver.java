@@ -2,7 +2,6 @@ package io.kestrel.node.commit;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
@@ -22,6 +21,7 @@ import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.CheckProgress;
@@ -32,7 +32,6 @@ import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Asks the leader's index about an append's keys, clauses and balances, and has the findings confirmed: by those that a front has
@@ -42,6 +41,7 @@ final class Resolver {
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONGEST_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    private final NodeEnvironment env;
     private final IndexedLog indexed;
     private final AppliedLog applied;
     private final ReadIndex readIndex;
@@ -52,7 +52,7 @@ final class Resolver {
     private final UnfinishedChecks unfinished;
     private final FrontChecks fronts;
     private final CrossCheck crossCheck;
-    private final ResentChecks resent = new ResentChecks();
+    private final ResentChecks resent;
 
     Resolver(
             LocalState state,
@@ -62,10 +62,12 @@ final class Resolver {
             UnfinishedChecks unfinished,
             FrontChecks fronts,
             CrossCheck crossCheck) {
+        this.env = workers.env();
         this.indexed = state.indexed();
         this.applied = state.applied();
         this.unfinished = unfinished;
         this.fronts = fronts;
+        this.resent = new ResentChecks(env);
         this.crossCheck = crossCheck;
         this.readIndex = readIndex;
         this.pool = workers.resolves();
@@ -141,7 +143,7 @@ final class Resolver {
     /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
     private Findings advanceBriefly(PendingAppend pending) {
         IndexView view = indexed.view().withoutFileReads();
-        return TimeLimit.briefly(() -> fronts.confirm(pending, view)
+        return env.briefly(() -> fronts.confirm(pending, view)
                 ? pending.findings()
                 : pending.findings().advance(new IndexHistory(view), commitLoop.rules(view)));
     }
@@ -229,7 +231,7 @@ final class Resolver {
     }
 
     private boolean needsMoreTime(PendingAppend pending) {
-        return ResentChecks.isHurried(pending.caller) && unfinished.get(pending.key(), indexed.generation()) != null;
+        return resent.isHurried(pending.caller) && unfinished.get(pending.key(), indexed.generation()) != null;
     }
 
     /** @param checker its caller, or one who waits longer */
@@ -261,7 +263,7 @@ final class Resolver {
             pending.findings().continueFrom(earlier, rules);
             pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
         }
-        long beganNanos = System.nanoTime();
+        long beganNanos = env.nanoTime();
         boolean inTime = false;
         pending.isBeingCounted = true;
         try {
@@ -276,7 +278,7 @@ final class Resolver {
                         pending.caller.token(),
                         generation,
                         pending.findings().progress());
-            else if (System.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS && crossCheck.areNeeded())
+            else if (env.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS && crossCheck.areNeeded())
                 saveIfRefused(pending, generation, pending.findings().progress());
         }
     }
@@ -301,7 +303,7 @@ final class Resolver {
     private void awaitRoom(PendingAppend pending) {
         for (long napNanos = SHORTEST_NAP_NANOS;
                 commitLoop.isFullFor(pending) && !pending.isAnswered();
-                napNanos = Math.min(2 * napNanos, LONGEST_NAP_NANOS)) LockSupport.parkNanos(napNanos);
+                napNanos = Math.min(2 * napNanos, LONGEST_NAP_NANOS)) env.pause(napNanos);
     }
 
     private PendingAppend giveUp(PendingAppend pending, Throwable failure) {

@@ -2,14 +2,15 @@ package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerCallException;
-import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The appends of one bundle that has left. Unless it certainly never arrived, one that gets no verdict is Unknown. */
 final class Shipment implements Deadlines.Watched {
+    private final NodeEnvironment env;
     private final Consensus consensus;
-    private final PeerNetwork network;
+    private final Peers network;
     private final String address;
     private final long term;
     private final long salt;
@@ -30,18 +32,22 @@ final class Shipment implements Deadlines.Watched {
     /** One that has its answer is let go, since it is no longer charged for. */
     private final AtomicReferenceArray<@Nullable PendingAppend> appends;
 
-    private final long sentNanos = System.nanoTime();
+    private final long sentNanos;
     private final long lastDeadlineNanos;
-    private long termHeldNanos = sentNanos;
+    private long termHeldNanos;
 
     Shipment(
+            NodeEnvironment env,
             Consensus consensus,
-            PeerNetwork network,
+            Peers network,
             String address,
             long term,
             long salt,
             LongConsumer onCommittedTerm,
             List<PendingAppend> sent) {
+        this.env = env;
+        this.sentNanos = env.nanoTime();
+        this.termHeldNanos = sentNanos;
         this.onCommittedTerm = onCommittedTerm;
         this.consensus = consensus;
         this.network = network;
@@ -66,7 +72,7 @@ final class Shipment implements Deadlines.Watched {
     }
 
     private void call(Lane lane, int service, byte[] request) {
-        Duration timeout = Duration.ofNanos(Math.max(1, lastDeadlineNanos - System.nanoTime()));
+        Duration timeout = Duration.ofNanos(Math.max(1, lastDeadlineNanos - env.nanoTime()));
         network.call(address, lane, service, request, timeout)
                 .thenAccept(this::onVerdicts)
                 .exceptionally(failure -> {

@@ -11,6 +11,8 @@ import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.NodeEnvironment;
+import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.sequencer.flat.Decoded;
@@ -48,22 +50,23 @@ final class TurnKeeper implements AutoCloseable {
     private static final int MOST_AWAITED = 4096;
     private static final int HOTTEST_SHOWN = 20;
 
+    private final NodeEnvironment env;
     private final IndexedLog indexed;
     private final AppliedLog applied;
     private final FairPool pool;
     private final Failures failures;
     private final Queue<Runnable> inbox = new MpscUnboundedArrayQueue<>(1024);
     private final Turns<ConflictedAppend> turns;
-    private final ConflictRates rates = new ConflictRates(System.nanoTime());
+    private final ConflictRates rates;
 
-    private final Loop loop;
+    private final Runner loop;
     private final Map<PendingAppend, Attempt> attempts = new HashMap<>();
     private final Map<Long, Attempt> deferredByNumber = new HashMap<>();
 
     /** The latest predecessors that were not deferred when they were named. One may arrive after its successor. */
     private final SequencedSet<Long> awaited = new LinkedHashSet<>();
 
-    private long tickedNanos = System.nanoTime();
+    private long tickedNanos;
 
     /** The end of the latest append that won a turn. */
     private long lastWin;
@@ -71,13 +74,16 @@ final class TurnKeeper implements AutoCloseable {
     private volatile Map<Contest, Integer> queues = Map.of();
 
     TurnKeeper(int mostHeld, LocalState state, Workers workers) {
+        this.env = workers.env();
+        this.rates = new ConflictRates(env.nanoTime());
+        this.tickedNanos = env.nanoTime();
         this.indexed = state.indexed();
         this.applied = state.applied();
         this.pool = workers.reads();
         this.failures = workers.failures();
 
         this.turns = new Turns<>(mostHeld, this::release);
-        this.loop = new Loop("turns", this::turn, workers.onFatal());
+        this.loop = env.newLoop("turns", this::turn, workers.onFatal());
         loop.start();
     }
 
@@ -99,15 +105,15 @@ final class TurnKeeper implements AutoCloseable {
         post(() -> {
             attempts.put(pending, attempt);
             if (order != null) deferredByNumber.put(order.number(), attempt);
-            turns.onAttempt(attempt, System.nanoTime());
-            if (order != null && awaited.remove(order.number())) turns.onAwaited(attempt, System.nanoTime());
+            turns.onAttempt(attempt, env.nanoTime());
+            if (order != null && awaited.remove(order.number())) turns.onAwaited(attempt, env.nanoTime());
         });
     }
 
     private void hurryPredecessors(CallOrder successor) {
         for (int i = 0; i < successor.predecessorCount(); i++) {
             if (deferredByNumber.get(successor.predecessor(i)) instanceof Attempt attempt)
-                turns.onAwaited(attempt, System.nanoTime());
+                turns.onAwaited(attempt, env.nanoTime());
             else if (awaited.add(successor.predecessor(i)) && awaited.size() > MOST_AWAITED) awaited.removeFirst();
         }
     }
@@ -119,7 +125,7 @@ final class TurnKeeper implements AutoCloseable {
             return;
         }
         pending.settle(answers);
-        whenIndexed(conflicted.broken().position().value(), pending, () -> queue(conflicted, System.nanoTime()));
+        whenIndexed(conflicted.broken().position().value(), pending, () -> queue(conflicted, env.nanoTime()));
     }
 
     /** The most contested tags, for operators. */
@@ -127,7 +133,7 @@ final class TurnKeeper implements AutoCloseable {
         Map<Contest, Integer> waiting = queues;
         Map<Contest, Double> perSecond;
         synchronized (rates) {
-            perSecond = rates.perSecond(System.nanoTime());
+            perSecond = rates.perSecond(env.nanoTime());
         }
         waiting.keySet().forEach(contest -> perSecond.putIfAbsent(contest, 0.0));
         Comparator<Contest> byHeat = Comparator.<Contest>comparingInt(contest -> waiting.getOrDefault(contest, 0))
@@ -169,7 +175,7 @@ final class TurnKeeper implements AutoCloseable {
     private long turn() {
         int taken = 0;
         for (; taken < MOST_AT_ONCE && inbox.poll() instanceof Runnable task; taken++) task.run();
-        long nowNanos = System.nanoTime();
+        long nowNanos = env.nanoTime();
         if (turns.hot().size() != queues.size() || (!queues.isEmpty() && nowNanos - tickedNanos >= TICK_NANOS))
             tick(nowNanos);
         if (taken == MOST_AT_ONCE) return Loop.AGAIN;
@@ -182,7 +188,7 @@ final class TurnKeeper implements AutoCloseable {
         boolean won = answer instanceof Committed committed && !committed.duplicate();
         if (answer instanceof Committed committed)
             lastWin = Math.max(lastWin, committed.last().value());
-        turns.onJudged(attempt, won, System.nanoTime());
+        turns.onJudged(attempt, won, env.nanoTime());
     }
 
     private void queue(ConflictedAppend conflicted, long nowNanos) {
@@ -210,7 +216,7 @@ final class TurnKeeper implements AutoCloseable {
                 || position > view.head()
                 || conflicted.pending().isAnswered()) return null;
         try {
-            return conflicted.loss(view);
+            return conflicted.loss(view, env);
         } catch (RuntimeException failure) {
             failures.explain(failure);
             return null;

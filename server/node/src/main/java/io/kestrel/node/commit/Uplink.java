@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.RuleChange;
@@ -12,6 +12,8 @@ import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.NodeEnvironment;
+import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.RuleWire;
@@ -21,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
@@ -31,34 +32,38 @@ final class Uplink implements AutoCloseable {
     static final int BUNDLE_BYTES = 64 << 10;
 
     /** The memory account bounds it. */
+    private final NodeEnvironment env;
+
     private final Queue<PendingAppend> outbox = new MpscUnboundedArrayQueue<>(1024);
 
     private final Consensus consensus;
-    private final PeerNetwork network;
+    private final Peers network;
     private final IndexedLog indexed;
     private final Deadlines deadlines;
     private final long intervalNanos;
-    private final Loop loop;
+    private final Runner loop;
     private final LongConsumer onCommittedTerm;
 
     /** Keeps this node's clients apart from the leader's own, and from other nodes', in the leader's fair queues. */
-    private final long salt = ThreadLocalRandom.current().nextLong() & Caller.CONNECTION_MASK;
+    private final long salt;
 
     /** @param interval the least time between bundles that are not full. Without it they would shrink to a few appends. */
     Uplink(
             Duration interval,
             Consensus consensus,
-            PeerNetwork network,
+            Peers network,
             IndexedLog indexed,
             Workers workers,
             LongConsumer onCommittedTerm) {
+        this.env = workers.env();
+        this.salt = env.randomLong() & Caller.CONNECTION_MASK;
         this.onCommittedTerm = onCommittedTerm;
         this.consensus = consensus;
         this.network = network;
         this.indexed = indexed;
         this.deadlines = workers.deadlines();
         this.intervalNanos = interval.toNanos();
-        this.loop = new Loop("uplink", this::turn, workers.onFatal());
+        this.loop = env.newLoop("uplink", this::turn, workers.onFatal());
         loop.start();
     }
 
@@ -71,7 +76,7 @@ final class Uplink implements AutoCloseable {
     private long turn() {
         if (outbox.isEmpty()) return Loop.UNTIL_SIGNALLED;
 
-        long beganNanos = System.nanoTime();
+        long beganNanos = env.nanoTime();
         long term = consensus.term();
         Member upstream = consensus.upstream();
         if (upstream == null || consensus.role() == NodeStatus.Role.LEADER) {
@@ -95,13 +100,11 @@ final class Uplink implements AutoCloseable {
 
         if (!appends.isEmpty()) {
             var shipment =
-                    new Shipment(consensus, network, upstream.peerAddress(), term, salt, onCommittedTerm, appends);
+                    new Shipment(env, consensus, network, upstream.peerAddress(), term, salt, onCommittedTerm, appends);
             shipment.send(new Bundle(network.self().id(), salt + indexed.replacements(), requests));
             deadlines.watch(shipment);
         }
-        return bytes >= BUNDLE_BYTES
-                ? Loop.AGAIN
-                : Math.max(Loop.AGAIN, intervalNanos - (System.nanoTime() - beganNanos));
+        return bytes >= BUNDLE_BYTES ? Loop.AGAIN : Math.max(Loop.AGAIN, intervalNanos - (env.nanoTime() - beganNanos));
     }
 
     private Forwarded toForward(PendingAppend pending, long nowNanos) {

@@ -4,7 +4,7 @@ import io.kestrel.node.bundle.Forwarded;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 
 /**
  * Asks a voter what its index finds for some groups. The answer is an {@link Opinion} of each. With none, it asks for a sign of life.
@@ -28,9 +28,9 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
     public record Part(long client, long nanosLeft, long asOf, boolean isLone, ByteBuffer body) {}
 
     /** Asks for a sign of life. It is padded, so that it fails where only small packets pass, with bytes that do not compress. */
-    static byte[] largeProbe(int bytes) {
+    static byte[] largeProbe(int bytes, long seed) {
         byte[] probe = new byte[Math.min(bytes, MOST_PROBE_BYTES)];
-        ThreadLocalRandom.current().nextBytes(probe);
+        new SplittableRandom(seed).nextBytes(probe);
         return ByteBuffer.wrap(probe)
                 .put(new ConfirmRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode())
                 .array();

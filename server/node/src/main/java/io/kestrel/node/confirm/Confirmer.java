@@ -1,9 +1,11 @@
 package io.kestrel.node.confirm;
 
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,7 +42,8 @@ final class Confirmer {
     }
 
     final Member member;
-    private final PeerNetwork network;
+    private final NodeEnvironment env;
+    private final Peers network;
     private final long roomBytes;
     private final Executor ownThread;
     private final Listener listener;
@@ -60,10 +63,14 @@ final class Confirmer {
     private boolean failedItsProbe;
     private boolean hasALargeProbe;
     private boolean owesALargeAnswer;
-    private long probedLargeNanos = System.nanoTime() - BETWEEN_PROBES_NANOS;
-    private long probedNanos = System.nanoTime() - SILENCE_LASTS_NANOS;
+    private long probedLargeNanos;
+    private long probedNanos;
 
-    Confirmer(Member member, PeerNetwork network, long roomBytes, Executor ownThread, Listener listener) {
+    Confirmer(
+            NodeEnvironment env, Member member, Peers network, long roomBytes, Executor ownThread, Listener listener) {
+        this.env = env;
+        this.probedLargeNanos = env.nanoTime() - BETWEEN_PROBES_NANOS;
+        this.probedNanos = env.nanoTime() - SILENCE_LASTS_NANOS;
         this.member = member;
         this.network = network;
         this.roomBytes = roomBytes;
@@ -121,7 +128,7 @@ final class Confirmer {
 
     private CompletableFuture<List<Opinion>> opinionsOf(List<OpenQuestion> questions, ChainHead indexed) {
         int groups = questions.size();
-        long nowNanos = System.nanoTime();
+        long nowNanos = env.nanoTime();
         if (isSilent(nowNanos) || !hasRoomFor(Kind.of(questions.getFirst())))
             return CompletableFuture.failedFuture(Unavailable.overloaded());
         List<ConfirmRequest.Part> parts =
@@ -167,7 +174,7 @@ final class Confirmer {
                         (_, failure) -> {
                             isProbed = false;
                             failedItsProbe = failure != null;
-                            probedNanos = System.nanoTime();
+                            probedNanos = env.nanoTime();
                         },
                         ownThread);
     }
@@ -180,13 +187,13 @@ final class Confirmer {
         var _ = network.call(
                         member.peerAddress(),
                         PeerServices.CONFIRM_FINDINGS,
-                        ConfirmRequest.largeProbe(bytes),
+                        ConfirmRequest.largeProbe(bytes, env.randomLong()),
                         PROBE_TIMEOUT)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             hasALargeProbe = false;
                             if (failure == null) owesALargeAnswer = false;
-                            probedLargeNanos = System.nanoTime();
+                            probedLargeNanos = env.nanoTime();
                         },
                         ownThread);
     }

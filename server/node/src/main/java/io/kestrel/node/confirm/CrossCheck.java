@@ -1,7 +1,7 @@
 package io.kestrel.node.confirm;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
@@ -10,6 +10,8 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.NodeEnvironment;
+import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
@@ -46,13 +48,14 @@ public final class CrossCheck implements AutoCloseable {
 
     private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private final NodeEnvironment env;
     private final Consensus consensus;
-    private final PeerNetwork network;
+    private final Peers network;
     private final IndexedLog indexed;
     private final Function<ChainHash, @Nullable RuleSet> rulesAt;
     private final IndexDisputes disputes;
     private final Deadlines deadlines;
-    private final Loop loop;
+    private final Runner loop;
 
     /** The memory account bounds both. */
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -63,28 +66,32 @@ public final class CrossCheck implements AutoCloseable {
 
     private List<Confirmer> voters = List.of();
     private String preferred = "";
-    private long racedNanos = System.nanoTime();
-    private long largeOnesWaitedNanos = System.nanoTime() - PROBES_GO_ON_NANOS;
+    private long racedNanos;
+    private long largeOnesWaitedNanos;
     private int probeBytes;
     private boolean isSweepDue;
     private volatile boolean reachesNobody;
-    private volatile long wentAloneNanos = System.nanoTime() - REMEMBERED_NANOS;
+    private volatile long wentAloneNanos;
 
     /** @param rulesAt those that this leader has at one of its recent heads */
     public CrossCheck(
             Consensus consensus,
-            PeerNetwork network,
+            Peers network,
             IndexedLog indexed,
             Function<ChainHash, @Nullable RuleSet> rulesAt,
             IndexDisputes disputes,
             Workers workers) {
+        this.env = workers.env();
+        this.racedNanos = env.nanoTime();
+        this.largeOnesWaitedNanos = env.nanoTime() - PROBES_GO_ON_NANOS;
+        this.wentAloneNanos = env.nanoTime() - REMEMBERED_NANOS;
         this.consensus = consensus;
         this.network = network;
         this.indexed = indexed;
         this.rulesAt = rulesAt;
         this.disputes = disputes;
         this.deadlines = workers.deadlines();
-        this.loop = new Loop("confirm", this::turn, workers.onFatal());
+        this.loop = env.newLoop("confirm", this::turn, workers.onFatal());
         loop.start();
     }
 
@@ -102,7 +109,7 @@ public final class CrossCheck implements AutoCloseable {
     public CompletableFuture<Boolean> confirm(
             Findings findings, Waitlist waitlist, Caller caller, @Nullable String dissenter) {
         if (!areNeeded()) return CompletableFuture.completedFuture(joins(findings, waitlist));
-        var question = new OpenQuestion(findings, waitlist, caller);
+        var question = new OpenQuestion(findings, waitlist, caller, env.nanoTime());
         if (!joins(findings, waitlist)) return CompletableFuture.completedFuture(false);
         if (dissenter != null) question.stances.put(dissenter, OpenQuestion.Stance.DIFFERS);
         post(() -> begin(question));
@@ -125,7 +132,7 @@ public final class CrossCheck implements AutoCloseable {
     }
 
     public List<String> warnings() {
-        if (System.nanoTime() - wentAloneNanos >= REMEMBERED_NANOS) return List.of();
+        if (env.nanoTime() - wentAloneNanos >= REMEMBERED_NANOS) return List.of();
         return List.of("No other voter can check appends against its index, so they rest on this node's alone."
                 + " Bring the others back, and give them as much heap as this one.");
     }
@@ -143,7 +150,7 @@ public final class CrossCheck implements AutoCloseable {
                 .toList();
         for (int left = tasks.size(); left > 0; left--) tasks.remove().run();
         for (Confirmer voter : voters) voter.send(indexed.end());
-        reachesNobody = System.nanoTime() - largeOnesWaitedNanos < PROBES_GO_ON_NANOS
+        reachesNobody = env.nanoTime() - largeOnesWaitedNanos < PROBES_GO_ON_NANOS
                 && !voters.isEmpty()
                 && voters.stream().allMatch(Confirmer::owesALargeAnswer)
                 && consensus.role() == NodeStatus.Role.LEADER;
@@ -158,7 +165,7 @@ public final class CrossCheck implements AutoCloseable {
         for (Confirmer known : voters) {
             if (known.id().equals(member.id()) && known.member.peerAddress().equals(member.peerAddress())) return known;
         }
-        return new Confirmer(member, network, Confirmer.MOST_UNANSWERED_BYTES, this::post, this::onOpinion);
+        return new Confirmer(env, member, network, Confirmer.MOST_UNANSWERED_BYTES, this::post, this::onOpinion);
     }
 
     private void begin(OpenQuestion question) {
@@ -173,7 +180,7 @@ public final class CrossCheck implements AutoCloseable {
             question.isForAll = false;
             voter.ask(question);
         }
-        if (question.isForAll) askAll(question, System.nanoTime());
+        if (question.isForAll) askAll(question, env.nanoTime());
     }
 
     /** A voter that was busy is asked again only in the next sweep. */
@@ -186,7 +193,7 @@ public final class CrossCheck implements AutoCloseable {
             return;
         }
         if (question.stances.get(voter.id()) == OpenQuestion.Stance.AGREES) preferred = voter.id();
-        long nowNanos = System.nanoTime();
+        long nowNanos = env.nanoTime();
         if (decide(question, nowNanos, false)) return;
         if (opinion == Opinion.None.NEEDS_TIME) voter.ask(question);
         else if (!wasForAll) askAll(question, nowNanos);
@@ -194,7 +201,7 @@ public final class CrossCheck implements AutoCloseable {
 
     private void sweep() {
         isSweepDue = false;
-        long nowNanos = System.nanoTime();
+        long nowNanos = env.nanoTime();
         for (OpenQuestion question : open) {
             if (question.confirmed.isDone()) continue;
             if (question.caller.deadlineNanos() - nowNanos <= 0

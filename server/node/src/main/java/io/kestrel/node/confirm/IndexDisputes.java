@@ -1,11 +1,12 @@
 package io.kestrel.node.confirm;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
-import io.kestrel.node.state.Indexer;
+import io.kestrel.node.state.IndexAudits;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -26,37 +27,40 @@ public final class IndexDisputes {
     /** A small index passes its audit before the leader has chosen a successor, which should be a voter that had no part in this. */
     private static final long STAYS_OUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private final NodeEnvironment env;
     private final Consensus consensus;
-    private final PeerNetwork network;
-    private final Indexer indexer;
+    private final Peers network;
+    private final IndexAudits audits;
     private final Deadlines deadlines;
     private final Set<String> beingTold = ConcurrentHashMap.newKeySet();
     private final Set<String> fenced = ConcurrentHashMap.newKeySet();
-    private volatile long toldNanos = System.nanoTime() - STAYS_OUT_NANOS;
+    private volatile long toldNanos;
 
-    public IndexDisputes(Consensus consensus, PeerNetwork network, Indexer indexer, Deadlines deadlines) {
+    public IndexDisputes(Consensus consensus, Peers network, IndexAudits audits, Deadlines deadlines) {
+        this.env = deadlines.env();
+        this.toldNanos = env.nanoTime() - STAYS_OUT_NANOS;
         this.consensus = consensus;
         this.network = network;
-        this.indexer = indexer;
+        this.audits = audits;
         this.deadlines = deadlines;
         network.serve(PeerServices.INDEX_DISPUTED, _ -> {
-            toldNanos = System.nanoTime();
-            return indexer.dispute().thenApply(_ -> new byte[0]);
+            toldNanos = env.nanoTime();
+            return audits.dispute().thenApply(_ -> new byte[0]);
         });
     }
 
     /** For two that differ, with no third to ask. One that is disputed already accuses no other, or it could stop every voter. */
     void raiseWith(Member voter) {
-        if (indexer.isDisputed()) return;
+        if (audits.isDisputed()) return;
         accuseThisNode();
         accuse(voter);
     }
 
     void accuseThisNode() {
-        if (indexer.isDisputed()) return;
+        if (audits.isDisputed()) return;
         LOG.error("This node's index differs from another voter's. It answers nothing until it has passed an audit.");
         fenced.add(network.self().id());
-        var _ = indexer.dispute();
+        var _ = audits.dispute();
     }
 
     void accuse(Member voter) {
@@ -74,7 +78,7 @@ public final class IndexDisputes {
     }
 
     public boolean wasAccusedJustNow() {
-        return System.nanoTime() - toldNanos < STAYS_OUT_NANOS;
+        return env.nanoTime() - toldNanos < STAYS_OUT_NANOS;
     }
 
     /** Until it has the dispute on its disk, or is a voter no more. */

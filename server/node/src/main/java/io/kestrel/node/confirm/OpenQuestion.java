@@ -47,7 +47,7 @@ final class OpenQuestion {
     final CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
     final Caller caller;
     final Waitlist waitlist;
-    final long openedNanos = System.nanoTime();
+    final long openedNanos;
     final Map<String, Stance> stances = HashMap.newHashMap(2);
     boolean isQuick;
 
@@ -62,9 +62,11 @@ final class OpenQuestion {
     private final long asOf;
     private final FindingsDigest digest;
     private final @Nullable RuleSet rules;
-    private long resendNanos = openedNanos;
+    private long resendNanos;
 
-    OpenQuestion(Findings findings, Waitlist waitlist, Caller caller) {
+    OpenQuestion(Findings findings, Waitlist waitlist, Caller caller, long nowNanos) {
+        this.openedNanos = nowNanos;
+        this.resendNanos = nowNanos;
         this.waitlist = waitlist;
         this.body = bodyOf(findings.group());
         this.isLone = findings.group().isLone();

@@ -10,7 +10,7 @@ import io.kestrel.node.followup.DeclinedStep;
 import io.kestrel.node.followup.FollowUpTotals;
 import io.kestrel.node.state.AppliedBatches;
 import io.kestrel.node.state.LocalState;
-import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Workers;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +33,11 @@ public final class DeclinedWatch implements AutoCloseable {
     private final Workers workers;
     private final Supplier<@Nullable DeclinedStep> leading;
     private final Runnable wakeCommitLoop;
-    private final Loop loop;
+    private final Runner loop;
 
     private @Nullable DeclinedStep step;
     private ChainHead searched = ChainHead.EMPTY;
-    private long notedNanos = System.nanoTime();
+    private long notedNanos;
 
     /** @param leading gives the step of the current epoch, if this node has one */
     public DeclinedWatch(
@@ -46,7 +46,8 @@ public final class DeclinedWatch implements AutoCloseable {
         this.workers = workers;
         this.leading = leading;
         this.wakeCommitLoop = wakeCommitLoop;
-        this.loop = new Loop("declined-follow-ups", this::turn, workers.onFatal());
+        this.notedNanos = workers.env().nanoTime();
+        this.loop = workers.env().newLoop("declined-follow-ups", this::turn, workers.onFatal());
         loop.start();
     }
 
@@ -74,10 +75,10 @@ public final class DeclinedWatch implements AutoCloseable {
         ChainHead through = from;
         List<FollowUpEnded> found = new ArrayList<>();
         var batches = new AppliedBatches(state.applied(), from);
-        long endNanos = System.nanoTime() + REST_NANOS;
+        long endNanos = workers.env().nanoTime() + REST_NANOS;
         while (through.isBefore(view.end().chain())
                 && found.size() < FOUND_AT_ONCE
-                && System.nanoTime() - endNanos < 0) {
+                && workers.env().nanoTime() - endNanos < 0) {
             try (var _ = LargeEntryLock.forEntryOf(Long.MAX_VALUE)) {
                 if (!(batches.next() instanceof Batch batch)) break;
                 batch.forEachControlRecord(record -> {
@@ -90,9 +91,9 @@ public final class DeclinedWatch implements AutoCloseable {
         }
         searched = through;
         boolean isNoteDue =
-                through.isBefore(view.end().chain()) && System.nanoTime() - notedNanos > BETWEEN_NOTES_NANOS;
+                through.isBefore(view.end().chain()) && workers.env().nanoTime() - notedNanos > BETWEEN_NOTES_NANOS;
         if (found.isEmpty() && !isNoteDue) return;
-        notedNanos = System.nanoTime();
+        notedNanos = workers.env().nanoTime();
         current.offer(new DeclinedStep.Found(found, through));
         wakeCommitLoop.run();
     }

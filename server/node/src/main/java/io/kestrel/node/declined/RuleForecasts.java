@@ -13,8 +13,11 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.followup.FollowUpTotals;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -74,17 +77,22 @@ public final class RuleForecasts implements AutoCloseable {
     private final LocalState state;
     private final Failures failures;
     private final long tableBytes;
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("kestrel-rule-forecasts").daemon().factory());
+    private final Deadlines deadlines;
+    private final NodeEnvironment env;
+    private final ExecutorService thread;
 
     /** The least recently used first. Only for that thread. */
     private final List<Kept> kept = new ArrayList<>();
 
-    public RuleForecasts(LocalState state, Failures failures, long tableBytes) {
+    private boolean isForgettingDue;
+
+    public RuleForecasts(LocalState state, Workers workers, long tableBytes) {
         this.tableBytes = tableBytes;
-        this.failures = failures;
+        this.failures = workers.failures();
+        this.deadlines = workers.deadlines();
+        this.env = workers.env();
         this.state = state;
-        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        this.thread = env.newExecutor("rule-forecasts", 1);
     }
 
     /** This node's index must be as new as the answer is to be. */
@@ -121,7 +129,7 @@ public final class RuleForecasts implements AutoCloseable {
     private CompletableFuture<Void> guardInSteps(RuleChange change, Rule rule, Caller caller) {
         return step(caller, () -> hasPassed(change, rule, caller)).thenCompose(passed -> {
             if (passed) return CompletableFuture.allOf();
-            if (caller.nanosLeft() > 2 * STEP_NANOS) return guardInSteps(change, rule, caller);
+            if (caller.nanosLeft(env.nanoTime()) > 2 * STEP_NANOS) return guardInSteps(change, rule, caller);
             throw new UnavailableException(
                     RuleChange.STILL_CHECKING + "; send it again within a minute to go on",
                     Duration.ofNanos(2 * STEP_NANOS));
@@ -191,31 +199,42 @@ public final class RuleForecasts implements AutoCloseable {
 
     /** A newcomer waits, since scans that pushed each other out would never end. */
     private void keep(Kept own) {
-        own.usedNanos = System.nanoTime();
+        own.usedNanos = env.nanoTime();
         if (kept.size() == MOST_KEPT && own.usedNanos - kept.getFirst().usedNanos > IDLE_NANOS) kept.removeFirst();
         if (kept.size() == MOST_KEPT) throw Unavailable.overloaded();
         kept.add(own);
-        var _ = thread.schedule(this::forgetIdle, KEPT_NANOS, TimeUnit.NANOSECONDS);
+        forgetLater();
+    }
+
+    private void forgetLater() {
+        if (isForgettingDue || kept.isEmpty()) return;
+        isForgettingDue = true;
+        deadlines.after(Duration.ofNanos(kept.getFirst().usedNanos + KEPT_NANOS - env.nanoTime()), () -> {
+            if (!thread.isShutdown()) thread.execute(this::forgetIdle);
+        });
     }
 
     private void forgetIdle() {
-        kept.removeIf(idle -> System.nanoTime() - idle.usedNanos >= KEPT_NANOS);
+        kept.removeIf(idle -> env.nanoTime() - idle.usedNanos >= KEPT_NANOS);
+        isForgettingDue = false;
+        forgetLater();
     }
 
     private StoredFollowUps logFor(Caller caller) {
         return new StoredFollowUps(state.applied(), caller.charge());
     }
 
-    private static BooleanSupplier timeOfAStep(Caller caller) {
-        long endNanos = System.nanoTime() + Math.min(STEP_NANOS, caller.nanosLeft() / 2);
-        return () -> System.nanoTime() - endNanos < 0;
+    private BooleanSupplier timeOfAStep(Caller caller) {
+        long endNanos = env.nanoTime() + Math.min(STEP_NANOS, caller.nanosLeft(env.nanoTime()) / 2);
+        return () -> env.nanoTime() - endNanos < 0;
     }
 
     private <T> CompletableFuture<T> step(Caller caller, Supplier<T> work) {
         if (thread.isShutdown()) return CompletableFuture.failedFuture(Unavailable.stopping());
         return CompletableFuture.supplyAsync(
                 () -> {
-                    if (caller.nanosLeft() <= 0 || caller.charge().isAbandoned()) throw Unavailable.timedOut();
+                    if (caller.nanosLeft(env.nanoTime()) <= 0 || caller.charge().isAbandoned())
+                        throw Unavailable.timedOut();
                     long heldBytes = caller.charge().bytes();
                     try {
                         return work.get();

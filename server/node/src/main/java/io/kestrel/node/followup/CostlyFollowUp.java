@@ -66,7 +66,7 @@ final class CostlyFollowUp {
 
     void work() {
         stage = Stage.AT_WORK;
-        Caller caller = FollowUpTools.callerWithin(LONGEST_ATTEMPT, charge);
+        Caller caller = tools.callerWithin(LONGEST_ATTEMPT, charge);
         var _ = tools.workers()
                 .resolves()
                 .submit(caller, () -> resolve(caller))

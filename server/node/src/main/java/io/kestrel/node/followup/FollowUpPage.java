@@ -2,7 +2,6 @@ package io.kestrel.node.followup;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.index.query.TimeLimit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.io.LargeEntryLock;
 import io.kestrel.log.read.DamagedLogException;
@@ -20,6 +19,7 @@ import io.kestrel.sequencer.Findings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -65,7 +65,7 @@ final class FollowUpPage {
 
     /** In the order of the log, so that each batch is read once. Nothing is under way once it returns or throws. */
     Map<DueRange, List<FollowUpMove>> resolve(List<DueRange> ranges, Executor pool) {
-        Map<DueRange, CompletableFuture<List<CompletableFuture<FollowUpMove>>>> begun = new HashMap<>();
+        Map<DueRange, CompletableFuture<List<CompletableFuture<FollowUpMove>>>> begun = new LinkedHashMap<>();
         Batch batch = null;
         ElapsedTime reading = null;
         for (DueRange range :
@@ -103,11 +103,10 @@ final class FollowUpPage {
                 break;
             }
         }
-        CompletableFuture.allOf(begun.values().toArray(CompletableFuture<?>[]::new))
-                .join();
+        tools.env().await(CompletableFuture.allOf(begun.values().toArray(CompletableFuture<?>[]::new)));
         Map<DueRange, List<FollowUpMove>> moves = new HashMap<>();
         begun.forEach((range, ofRange) -> moves.put(
-                range, ofRange.join().stream().map(CompletableFuture::join).toList()));
+                range, ofRange.resultNow().stream().map(tools.env()::await).toList()));
         return moves;
     }
 
@@ -141,7 +140,7 @@ final class FollowUpPage {
         if (followUp.hasManyNames() || !(findQuickly(followUp) instanceof Findings findings))
             return CompletableFuture.completedFuture(asCostly(followUp));
         made.add(findings);
-        Caller caller = FollowUpTools.callerWithin(LONGEST_CONFIRMATION, charge);
+        Caller caller = tools.callerWithin(LONGEST_CONFIRMATION, charge);
         var confirmed = tools.crossCheck().confirm(findings, step.waitlist, caller, null);
         return tools.workers()
                 .deadlines()
@@ -159,9 +158,10 @@ final class FollowUpPage {
         try {
             grant.take(RequestSize.of(followUp.append));
             var findings = new Findings(followUp.append, _ -> {}, grant);
-            return TimeLimit.until(
-                    System.nanoTime() + LONGEST_IN_LINE.toNanos(),
-                    () -> findings.advance(new IndexHistory(view), step.rules(view)));
+            return tools.env()
+                    .until(
+                            tools.env().nanoTime() + LONGEST_IN_LINE.toNanos(),
+                            () -> findings.advance(new IndexHistory(view), step.rules(view)));
         } catch (OutOfTimeException | UnavailableException _) {
             if (grant.hasRefused()) lackedRoom = true;
             return null;

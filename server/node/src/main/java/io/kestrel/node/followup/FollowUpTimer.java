@@ -7,11 +7,10 @@ import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.node.delay.ElapsedWatch;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.Failures;
-import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Runner;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +35,14 @@ public final class FollowUpTimer implements AutoCloseable {
     private final DelayHost delays;
     private final Runnable wakeCommitLoop;
     private final Failures failures;
-    private final ExecutorService pool = newPool("follow-ups", RESOLVING_THREADS);
+    private final ExecutorService pool;
 
-    private final Loop loop;
+    private final Runner loop;
 
     private volatile @Nullable FollowUpResolver resolver;
     private ChainHead watchedAt = ChainHead.EMPTY;
     private ChainHead reportedAt = ChainHead.EMPTY;
-    private long reportedNanos = System.nanoTime() - BETWEEN_REPORTS_NANOS;
+    private long reportedNanos;
     private volatile FollowUpReport report = FollowUpReport.NONE;
 
     /** @param leading gives the step of the current epoch, if this node has one */
@@ -60,7 +59,10 @@ public final class FollowUpTimer implements AutoCloseable {
         this.delays = delays;
         this.wakeCommitLoop = wakeCommitLoop;
         this.failures = tools.workers().failures();
-        this.loop = new Loop("follow-up-timer", this::turn, tools.workers().onFatal());
+        this.pool = tools.env().newExecutor("follow-ups", RESOLVING_THREADS);
+        this.reportedNanos = tools.env().nanoTime() - BETWEEN_REPORTS_NANOS;
+        this.loop = tools.env()
+                .newLoop("follow-up-timer", this::turn, tools.workers().onFatal());
         loop.start();
     }
 
@@ -121,16 +123,11 @@ public final class FollowUpTimer implements AutoCloseable {
     }
 
     private void report(IndexView view) {
-        if (view.end().chain().equals(reportedAt) || System.nanoTime() - reportedNanos < BETWEEN_REPORTS_NANOS) return;
-        reportedNanos = System.nanoTime();
+        if (view.end().chain().equals(reportedAt) || tools.env().nanoTime() - reportedNanos < BETWEEN_REPORTS_NANOS)
+            return;
+        reportedNanos = tools.env().nanoTime();
         report = FollowUpReport.of(view);
         reportedAt = view.end().chain();
-    }
-
-    private static ExecutorService newPool(String name, int threads) {
-        return Executors.newFixedThreadPool(
-                threads,
-                Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory());
     }
 
     /** Work under way ends when the index is closed. */

@@ -5,6 +5,7 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.confirm.CrossCheck;
 import io.kestrel.node.state.LocalState;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Workers;
 import java.time.Duration;
 
@@ -13,7 +14,11 @@ public record FollowUpTools(LocalState state, MemoryAccount memory, CrossCheck c
     /** All follow-ups count as one client, with a token of its own. */
     private static final long CLIENT = Caller.clientOf(Long.MAX_VALUE, 0);
 
-    static Caller callerWithin(Duration timeout, Charge charge) {
-        return Caller.within(CLIENT, timeout).holding(charge);
+    NodeEnvironment env() {
+        return workers.env();
+    }
+
+    Caller callerWithin(Duration timeout, Charge charge) {
+        return new Caller(CLIENT, env().nanoTime() + timeout.toNanos(), charge);
     }
 }

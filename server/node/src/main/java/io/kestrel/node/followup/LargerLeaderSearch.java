@@ -2,6 +2,7 @@ package io.kestrel.node.followup;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.model.Member;
+import io.kestrel.node.work.NodeEnvironment;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -14,19 +15,22 @@ public final class LargerLeaderSearch {
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final Consensus consensus;
+    private final NodeEnvironment env;
     private final String self;
 
     private int tries;
     private long pauseNanos = FIRST_PAUSE_NANOS;
-    private long nextNanos = System.nanoTime();
+    private long nextNanos;
 
-    public LargerLeaderSearch(Consensus consensus, String self) {
+    public LargerLeaderSearch(NodeEnvironment env, Consensus consensus, String self) {
+        this.env = env;
+        this.nextNanos = env.nanoTime();
         this.consensus = consensus;
         this.self = self;
     }
 
     void handOverIfDue() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = env.nanoTime();
         if (nowNanos - nextNanos < 0) return;
         if (nowNanos - nextNanos > LONGEST_PAUSE_NANOS) pauseNanos = FIRST_PAUSE_NANOS;
         nextNanos = nowNanos + pauseNanos;

@@ -1,7 +1,7 @@
 package io.kestrel.node.read;
 
 import io.kestrel.consensus.Consensus;
-import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.Caller;
@@ -29,7 +29,7 @@ public final class ReadIndex {
 
     private final String self;
     private final Consensus consensus;
-    private final PeerNetwork network;
+    private final Peers network;
     private final AppliedLog applied;
     private final Deadlines deadlines;
 
@@ -40,7 +40,7 @@ public final class ReadIndex {
     public ReadIndex(
             String self,
             Consensus consensus,
-            PeerNetwork network,
+            Peers network,
             BooleanSupplier archiveAllows,
             AppliedLog applied,
             Deadlines deadlines) {
@@ -66,7 +66,7 @@ public final class ReadIndex {
     }
 
     /** A read replica's question. Its parent shares it like a client's, so it too leaves only after it has arrived. */
-    public static CompletableFuture<FreshHead> askParent(PeerNetwork network, Member parent) {
+    public static CompletableFuture<FreshHead> askParent(Peers network, Member parent) {
         return network.call(parent.peerAddress(), PeerServices.RELAYED_FRESH_HEAD, new byte[0], CALL_TIMEOUT)
                 .thenApply(FreshHead::decode);
     }
@@ -110,7 +110,7 @@ public final class ReadIndex {
             asking = answer != null;
         }
         if (answer == null) return;
-        long sentNanos = System.nanoTime();
+        long sentNanos = deadlines.env().nanoTime();
         askLeader().whenComplete((head, failure) -> {
             askNextAfterGathering(sentNanos);
             if (failure == null) answer.complete(head);
@@ -120,11 +120,9 @@ public final class ReadIndex {
 
     /** A lone reader never waits for this. But while readers keep coming, questions back to back would cost half a core. */
     private void askNextAfterGathering(long lastSentNanos) {
-        long leftNanos = GATHER_NANOS - (System.nanoTime() - lastSentNanos);
+        long leftNanos = GATHER_NANOS - (deadlines.env().nanoTime() - lastSentNanos);
         if (leftNanos <= 0 || !isAwaited()) askNext();
-        else
-            CompletableFuture.delayedExecutor(leftNanos, TimeUnit.NANOSECONDS, Runnable::run)
-                    .execute(this::askNext);
+        else deadlines.env().schedule(leftNanos, this::askNext);
     }
 
     private synchronized boolean isAwaited() {
@@ -142,7 +140,7 @@ public final class ReadIndex {
         Member upstream = consensus.upstream();
         if (upstream == null) {
             // Failing on the sweeper's thread keeps a crowd of callers from making askNext recurse without end.
-            return deadlines.limit(new CompletableFuture<>(), System.nanoTime(), Unavailable::noLeader);
+            return deadlines.limit(new CompletableFuture<>(), deadlines.env().nanoTime(), Unavailable::noLeader);
         }
         CompletableFuture<FreshHead> answer = ask(upstream);
         long term = consensus.term();

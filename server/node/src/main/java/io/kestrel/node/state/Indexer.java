@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * Feeds the applied log to the index. Keeping up, replaying after a restart and rebuilding from nothing are all this
  * one loop, starting from wherever the index ends. Commits never wait for it, so a slow index costs only time.
  */
-public final class Indexer implements AutoCloseable {
+public final class Indexer implements IndexAudits, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
     private static final long AWAIT_REPAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -120,10 +120,7 @@ public final class Indexer implements AutoCloseable {
         loop.signal();
     }
 
-    /**
-     * From now on the index answers nothing, even after a restart, until it has been opened again and has passed an audit. Opening it
-     * again drops what it holds in memory, which no audit covers. Completes once the disk has that.
-     */
+    @Override
     public synchronized CompletableFuture<Boolean> dispute() {
         CompletableFuture<Boolean> noted = Objects.requireNonNullElseGet(newDispute, CompletableFuture::new);
         newDispute = noted;
@@ -132,6 +129,7 @@ public final class Indexer implements AutoCloseable {
         return noted;
     }
 
+    @Override
     public boolean isDisputed() {
         return newDispute != null || isDisputed;
     }
@@ -179,7 +177,7 @@ public final class Indexer implements AutoCloseable {
         return index instanceof EventIndex open ? open.head().position() : 0;
     }
 
-    /** Whether the index answers nothing because it has yet to pass its {@link FirstAudit}. */
+    @Override
     public boolean isAuditing() {
         return audit != null;
     }

@@ -31,9 +31,11 @@ public final class ColdLookUps implements AutoCloseable {
         void goToPool(Caller hurried);
     }
 
+    private final NodeEnvironment env;
     private final List<ColdLoop> loops;
 
     ColdLookUps(int threads, Deadlines deadlines, Consumer<Throwable> onFatal) {
+        env = deadlines.env();
         loops = IntStream.range(0, Math.min(threads, MOST_THREADS))
                 .mapToObj(number -> new ColdLoop(number, deadlines, onFatal))
                 .toList();
@@ -42,7 +44,7 @@ public final class ColdLookUps implements AutoCloseable {
     /** Returns false if the request is not for these threads, and then calls none of its methods. */
     public boolean offer(OutOfTimeException miss, Caller caller, Request request) {
         if (!(miss.missing() instanceof PageLoad load) || !(chooseLoop() instanceof ColdLoop loop)) return false;
-        loop.add(request, caller.forAtMost(LONGEST_WAIT), load);
+        loop.add(request, caller.forAtMost(LONGEST_WAIT, env.nanoTime()), load);
         return true;
     }
 

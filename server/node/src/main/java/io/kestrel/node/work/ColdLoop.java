@@ -60,13 +60,13 @@ final class ColdLoop implements AutoCloseable {
 
     private final AtomicInteger backlog = new AtomicInteger();
     private final Deadlines deadlines;
-    private final Loop loop;
+    private final Runner loop;
     private List<Waiter> started = List.of();
     private volatile long readingSinceNanos = NOT_READING;
 
     ColdLoop(int number, Deadlines deadlines, Consumer<Throwable> onFatal) {
         this.deadlines = deadlines;
-        this.loop = new Loop("cold-" + number, this::turn, onFatal);
+        this.loop = deadlines.env().newLoop("cold-" + number, this::turn, onFatal);
         loop.start();
     }
 
@@ -83,7 +83,7 @@ final class ColdLoop implements AutoCloseable {
 
     boolean isHung() {
         long beganNanos = readingSinceNanos;
-        return beganNanos != NOT_READING && System.nanoTime() - beganNanos > HUNG_NANOS;
+        return beganNanos != NOT_READING && deadlines.env().nanoTime() - beganNanos > HUNG_NANOS;
     }
 
     private Waiter waiter(Request request, Caller hurried, PageLoad load, int number) {
@@ -100,7 +100,7 @@ final class ColdLoop implements AutoCloseable {
 
         List<Waiter> earlier = started;
         started = nextBatch();
-        readingSinceNanos = System.nanoTime() | 1;
+        readingSinceNanos = deadlines.env().nanoTime() | 1;
         for (Waiter waiter : started) waiter.load.start();
         // Once the last has come the others mostly have, so the thread sleeps only once.
         earlier.reversed().forEach(ColdLoop::finishLoad);

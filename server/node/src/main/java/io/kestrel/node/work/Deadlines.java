@@ -27,17 +27,24 @@ public final class Deadlines implements AutoCloseable {
     private final Queue<Watched> arrivals = new MpscUnboundedArrayQueue<>(1024);
     private final List<Watched> watched = new ArrayList<>();
     private final LongSupplier clock;
-    private final Loop loop;
+    private final NodeEnvironment env;
+    private final Runner loop;
     private volatile boolean closed;
 
-    public Deadlines(Consumer<Throwable> onFatal) {
-        this(System::nanoTime, onFatal);
+    public Deadlines(NodeEnvironment env, Consumer<Throwable> onFatal) {
+        this(env, env::nanoTime, onFatal);
     }
 
-    Deadlines(LongSupplier clock, Consumer<Throwable> onFatal) {
+    Deadlines(NodeEnvironment env, LongSupplier clock, Consumer<Throwable> onFatal) {
+        this.env = env;
         this.clock = clock;
-        loop = new Loop("deadlines", this::sweep, onFatal);
+        loop = env.newLoop("deadlines", this::sweep, onFatal);
         loop.start();
+    }
+
+    /** The one whose clock the deadlines are on. */
+    public NodeEnvironment env() {
+        return env;
     }
 
     public void watch(Watched call) {

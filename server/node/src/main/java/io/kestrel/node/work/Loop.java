@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * A thread that owns some state and does a little work each turn. It is never interrupted, because an interrupt closes
  * any file that the thread is reading, for every other reader too.
  */
-public final class Loop implements AutoCloseable {
+public final class Loop implements Runner {
     /** Returned by a turn that has more to do at once. */
     public static final long AGAIN = 0;
 
@@ -35,24 +35,25 @@ public final class Loop implements AutoCloseable {
         this.thread = Thread.ofPlatform().name("kestrel-" + name).daemon().unstarted(this::run);
     }
 
+    @Override
     public void start() {
         thread.start();
     }
 
-    /** There is work. At least one more turn will begin after this call. */
+    @Override
     public void signal() {
         if (signalled) return;
         signalled = true;
         if (listening) LockSupport.unpark(thread);
     }
 
-    /** Like {@link #signal()}, but also cuts a rest short. */
+    @Override
     public void wake() {
         signalled = true;
         LockSupport.unpark(thread);
     }
 
-    /** The processor time that its thread has had. */
+    @Override
     public long cpuNanos() {
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }
@@ -77,7 +78,6 @@ public final class Loop implements AutoCloseable {
         listening = false;
     }
 
-    /** Waits for the turn in progress, unless a dead disk holds it up. */
     @Override
     public void close() {
         closeWithin(Duration.ofSeconds(5));

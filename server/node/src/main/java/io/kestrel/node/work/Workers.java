@@ -1,10 +1,6 @@
 package io.kestrel.node.work;
 
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +11,7 @@ import java.util.function.Consumer;
  * @param verdicts one thread, which gives the answers of each applied batch; the same bounds its queue
  */
 public record Workers(
+        NodeEnvironment env,
         FairPool reads,
         FairPool resolves,
         ColdLookUps coldLookUps,
@@ -31,25 +28,19 @@ public record Workers(
      */
     private static final int APPENDS_PER_TURN = 4;
 
-    public static Workers start(int threads, Failures failures, Consumer<Throwable> onFatal) {
-        var deadlines = new Deadlines(onFatal);
+    public static Workers start(NodeEnvironment env, int threads, Failures failures, Consumer<Throwable> onFatal) {
+        var deadlines = new Deadlines(env, onFatal);
         return new Workers(
-                new FairPool("read", threads, failures),
-                new FairPool("resolve", threads, APPENDS_PER_TURN, failures, DiskWait::ofThisThread),
+                env,
+                env.newFairPool("read", threads, 1, failures),
+                env.newFairPool("resolve", threads, APPENDS_PER_TURN, failures),
                 new ColdLookUps(threads, deadlines, onFatal),
-                newExecutor("answers", Math.max(1, threads / 4)),
-                newExecutor("verdicts", 1),
+                env.newExecutor("answers", Math.max(1, threads / 4)),
+                env.newExecutor("verdicts", 1),
                 deadlines,
-                new AppendStages(System::nanoTime),
+                new AppendStages(env::nanoTime),
                 failures,
                 onFatal);
-    }
-
-    private static ExecutorService newExecutor(String name, int threads) {
-        ThreadFactory factory =
-                Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
-        return new ThreadPoolExecutor(
-                threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory, (late, _) -> late.run());
     }
 
     @Override

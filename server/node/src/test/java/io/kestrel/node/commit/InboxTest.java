@@ -67,6 +67,7 @@ class InboxTest {
     }
 
     private static PendingAppend of(long client) {
-        return new PendingAppend(FlatGroup.of(Group.abandoning("key")), Caller.within(client, Duration.ofSeconds(5)));
+        return new PendingAppend(
+                FlatGroup.of(Group.abandoning("key")), Caller.within(client, Duration.ofSeconds(5)), System.nanoTime());
     }
 }

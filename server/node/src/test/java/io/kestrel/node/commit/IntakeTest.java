@@ -20,6 +20,7 @@ import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.flat.FlatGroup;
@@ -43,7 +44,7 @@ import org.junit.jupiter.api.Test;
 
 class IntakeTest {
     private final MemoryAccount memory = new MemoryAccount(64 << 20, 0);
-    private final Workers workers = Workers.start(2, new Failures(_ -> {}), _ -> {});
+    private final Workers workers = Workers.start(NodeEnvironment.SYSTEM, 2, new Failures(_ -> {}), _ -> {});
     private final PeerNetwork leader = open("n1");
     private final PeerNetwork follower = open("n2");
     private final BlockingQueue<PendingAppend> arrived = new LinkedBlockingQueue<>();
@@ -55,7 +56,7 @@ class IntakeTest {
     void serve() {
         var callers = new RemoteCallers(leader, memory, workers.deadlines());
         var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts(), () -> 1);
-        var fronts = new FrontChecks(following(), () -> null, indexed, workers.resolves());
+        var fronts = new FrontChecks(workers.env(), following(), () -> null, indexed, workers.resolves());
         new Intake(leader, callers, receipts, fronts, workers).serve(PeerServices.BUNDLE, arrived::add);
     }
 
@@ -100,7 +101,8 @@ class IntakeTest {
 
         var sale = new PendingAppend(
                 FlatGroup.of(Group.of(Append.of(Event.of("Sold")))),
-                Caller.within(Caller.clientOf(2L << 60, 2), Duration.ofHours(1)));
+                Caller.within(Caller.clientOf(2L << 60, 2), Duration.ofHours(1)),
+                System.nanoTime());
         uplink.send(sale);
 
         while (arrived.isEmpty() && !sale.isAnswered()) Thread.sleep(1);
@@ -135,7 +137,7 @@ class IntakeTest {
 
     private Caller onTheLeader(long client, MemoryAccount.Share connection) throws InterruptedException {
         Caller caller = Caller.within(client, Duration.ofHours(1)).holding(connection.open());
-        uplink.send(new PendingAppend(FlatGroup.of(Group.of(Append.of(Event.of("Sold")))), caller));
+        uplink.send(new PendingAppend(FlatGroup.of(Group.of(Append.of(Event.of("Sold")))), caller, System.nanoTime()));
         return Objects.requireNonNull(arrived.poll(60, TimeUnit.SECONDS)).caller;
     }
 

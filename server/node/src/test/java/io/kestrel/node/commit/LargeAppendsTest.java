@@ -9,6 +9,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class LargeAppendsTest {
     private static final int MIB = 1 << 20;
 
-    private final Deadlines deadlines = new Deadlines(_ -> {});
+    private final Deadlines deadlines = new Deadlines(NodeEnvironment.SYSTEM, _ -> {});
     private final BlockingQueue<PendingAppend> onward = new LinkedBlockingQueue<>();
     private final LargeAppendLimiter lane = new LargeAppendLimiter(MIB, deadlines, onward::add);
 
@@ -85,6 +86,7 @@ class LargeAppendsTest {
 
     private static PendingAppend append(long client, int bytes) {
         Append append = Append.of(Event.of("Poster").withData(Data.wrap(new byte[bytes])));
-        return new PendingAppend(FlatGroup.of(Group.of(append)), Caller.within(client, Duration.ofMinutes(5)));
+        return new PendingAppend(
+                FlatGroup.of(Group.of(append)), Caller.within(client, Duration.ofMinutes(5)), System.nanoTime());
     }
 }

@@ -14,6 +14,7 @@ import io.kestrel.model.RuleSet;
 import io.kestrel.node.ClaimedPorts;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
 import io.kestrel.sequencer.Waitlist;
@@ -52,7 +53,12 @@ class ConfirmerTest {
                         : CompletableFuture.completedFuture(Opinion.encode(List.of(Opinion.None.UNABLE)));
             });
             var confirmer = new Confirmer(
-                    voter.self(), leader, 10_000, tasks::add, (question, _, opinion) -> heard.put(question, opinion));
+                    NodeEnvironment.SYSTEM,
+                    voter.self(),
+                    leader,
+                    10_000,
+                    tasks::add,
+                    (question, _, opinion) -> heard.put(question, opinion));
             for (int question = 0; question < 30; question++) confirmer.ask(question(GREEDY, false));
 
             assertThat(answer(confirmer, question(GREEDY, false))).isEqualTo(Opinion.None.BUSY);
@@ -74,7 +80,7 @@ class ConfirmerTest {
     /** Requests to another machine are compressed. */
     @Test
     void aLargeProbeStaysLargeOnTheWire() throws IOException {
-        byte[] probe = ConfirmRequest.largeProbe(10_000);
+        byte[] probe = ConfirmRequest.largeProbe(10_000, 1);
 
         try (var packed = new DeflaterInputStream(new ByteArrayInputStream(probe))) {
             assertThat(packed.readAllBytes().length).isGreaterThan(9_900);
@@ -102,7 +108,10 @@ class ConfirmerTest {
                 Proxy.newProxyInstance(History.class.getClassLoader(), new Class<?>[] {History.class}, (_, _, _) -> 0L);
         var findings = new Findings(FlatGroup.of(Group.of(Append.of(event))));
         return new OpenQuestion(
-                findings.advance(emptyLog, RuleSet.EMPTY), new Waitlist(), Caller.within(client, Duration.ofHours(1)));
+                findings.advance(emptyLog, RuleSet.EMPTY),
+                new Waitlist(),
+                Caller.within(client, Duration.ofHours(1)),
+                System.nanoTime());
     }
 
     private static PeerNetwork open(String id, ClaimedPorts ports) {

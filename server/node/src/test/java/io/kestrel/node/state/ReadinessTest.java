@@ -11,6 +11,7 @@ import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.NodeEnvironment;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +28,7 @@ class ReadinessTest {
     void aConfirmedNodeServesOnlyOnceItHasBeenNearTheHead() {
         try (var log = SegmentLog.open(folder.resolve("log"), LogOptions.tiny());
                 var index = EventIndex.open(folder.resolve("index"), IndexOptions.SMALL, () -> 0);
-                var deadlines = new Deadlines(_ -> {})) {
+                var deadlines = new Deadlines(NodeEnvironment.SYSTEM, _ -> {})) {
             var applied = new AppliedLog(log, ChainHead.EMPTY, () -> 0, 1 << 20);
             var indexed = new IndexedLog(deadlines, Runnable::run);
             var readiness = new Readiness(() -> true, () -> true, () -> null, () -> entriesBehind, applied, indexed);

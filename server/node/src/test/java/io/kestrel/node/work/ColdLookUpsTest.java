@@ -31,7 +31,7 @@ class ColdLookUpsTest {
     /** Nothing is late until a test says so. */
     private final AtomicLong sweepNanos = new AtomicLong(System.nanoTime());
 
-    private final Deadlines deadlines = new Deadlines(sweepNanos::get, fatal::add);
+    private final Deadlines deadlines = new Deadlines(NodeEnvironment.SYSTEM, sweepNanos::get, fatal::add);
     private ColdLookUps lookUps = new ColdLookUps(1, deadlines, fatal::add);
     private final MemoryAccount memory = new MemoryAccount(1 << 30, 0);
     private final MemoryAccount.Share share = memory.newGroup(false).newShare();

@@ -12,7 +12,7 @@ class DeadlinesTest {
     void deadlinesAreKeptAfterAPauseInTheMiddleOfASweep() {
         var nowNanos = new AtomicLong();
         var call = new CompletableFuture<Void>();
-        try (var deadlines = new Deadlines(nowNanos::get, call::completeExceptionally)) {
+        try (var deadlines = new Deadlines(NodeEnvironment.SYSTEM, nowNanos::get, call::completeExceptionally)) {
             deadlines.watch(_ -> {
                 deadlines.after(Duration.ofSeconds(2), () -> call.complete(null));
                 nowNanos.addAndGet(Duration.ofHours(1).toNanos());

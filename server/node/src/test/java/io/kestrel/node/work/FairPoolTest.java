@@ -26,7 +26,7 @@ import org.junit.jupiter.api.condition.OS;
 
 class FairPoolTest {
     private final CompletableFuture<Boolean> diskAnswers = new CompletableFuture<>();
-    private final FairPool pool = new FairPool("test", 4, new Failures(_ -> {}));
+    private final FairPool pool = new FairThreads("test", 4, new Failures(_ -> {}));
 
     @AfterEach
     void stop() {
@@ -54,7 +54,7 @@ class FairPoolTest {
     @Test
     void aThreadThatIsBusyWithOneCostlyTaskMakesProgressWhileOthersWait() {
         var begun = new CompletableFuture<Boolean>();
-        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+        try (var single = new FairThreads("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
             var _ = single.submit(client(1), () -> {
                 begun.complete(true);
                 while (!diskAnswers.isDone()) Thread.onSpinWait();
@@ -77,7 +77,7 @@ class FairPoolTest {
         var account = new MemoryAccount(1 << 20, 0);
         Charge charge = account.newGroup(false).newShare().open();
         assertThat(charge.tryGrow(100)).isTrue();
-        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+        try (var single = new FairThreads("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
             var _ = single.submit(client(9), diskAnswers::join);
             var oldest = single.submit(client(1).holding(charge), () -> "answered");
             charge.release();
@@ -99,7 +99,7 @@ class FairPoolTest {
     @Test
     void aBacklogOfOverdueWorkCostsItsClientNoTurnsAndBegunWorkGoesFirst() {
         List<String> order = new CopyOnWriteArrayList<>();
-        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+        try (var single = new FairThreads("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
             var _ = single.submit(client(9), diskAnswers::join);
             for (int i = 0; i < 100; i++) single.submit(Caller.within(1, Duration.ZERO), () -> order.add("overdue"));
             var _ = single.submit(client(1), () -> order.add("behind the overdue"));
@@ -117,7 +117,7 @@ class FairPoolTest {
     @Test
     void aConnectionWithABacklogGetsMoreThanOneWithASingleRequest() {
         List<Integer> order = new CopyOnWriteArrayList<>();
-        try (var single = new FairPool("test", 1, 3, new Failures(_ -> {}), () -> () -> false)) {
+        try (var single = new FairThreads("test", 1, 3, new Failures(_ -> {}), () -> () -> false)) {
             var _ = single.submit(client(9), diskAnswers::join);
             var all = Stream.of(1, 1, 1, 1, 2, 3)
                     .map(id -> single.submit(client(id), () -> order.add(id)))
@@ -132,7 +132,7 @@ class FairPoolTest {
 
     @Test
     void workThatHasWaitedMostOfItsTimeIsRefusedWhileMoreArrives() {
-        try (var single = new FairPool("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
+        try (var single = new FairThreads("test", 1, 1, new Failures(_ -> {}), () -> () -> false)) {
             var _ = single.submit(client(9), diskAnswers::join);
             Caller hurried = Caller.within(1, Duration.ofSeconds(2));
             var nearlyOverdue = single.submit(hurried, () -> "answered");
@@ -175,7 +175,7 @@ class FairPoolTest {
             Thread self = Thread.currentThread();
             return () -> onDisk.contains(self);
         };
-        try (var growing = new FairPool("test", 4, 1, new Failures(_ -> {}), diskWait)) {
+        try (var growing = new FairThreads("test", 4, 1, new Failures(_ -> {}), diskWait)) {
             for (int id = 0; id < 40; id++) {
                 var _ = growing.submit(client(id), () -> onDisk.add(Thread.currentThread()) && diskAnswers.join());
             }
@@ -198,7 +198,7 @@ class FairPoolTest {
     @Test
     void aBurstIsNotShedBecauseItsOwnRequestsComeBack() {
         var gate = new CompletableFuture<Boolean>();
-        try (var burstPool = new FairPool("test", 1, new Failures(_ -> {}))) {
+        try (var burstPool = new FairThreads("test", 1, new Failures(_ -> {}))) {
             Caller sender = Caller.within(1, Duration.ofHours(1));
             List<CompletableFuture<Boolean>> burst = new ArrayList<>();
             for (int request = 0; request < 100; request++) burst.add(burstPool.submit(sender, gate::join));

@@ -1,4 +1,4 @@
-package io.kestrel.node.commit;
+package io.kestrel.node.clock;
 
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package io.kestrel.node.commit;
+package io.kestrel.node.clock;
 
 import io.kestrel.consensus.wire.Decoder;
 import io.kestrel.consensus.wire.Encoder;

@@ -1,4 +1,4 @@
-package io.kestrel.node.commit;
+package io.kestrel.node.clock;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * was corrected. Every voter therefore keeps reading the others' clocks, and {@link ClockReadings} lets them outvote its own.
  * Each is a {@link SteadyClock}, for the case that they all step forward together.
  */
-public final class ClusterClock implements AutoCloseable {
+public final class ClusterClock implements LogClock, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
     /** Also the most by which a reading can be late. */
@@ -168,15 +168,17 @@ public final class ClusterClock implements AutoCloseable {
         return BETWEEN_ROUNDS.toNanos();
     }
 
-    /** A clock is most often wrong just after a boot, so nothing is stamped before this holds. */
-    boolean hasBeenCompared() {
+    @Override
+    public boolean hasBeenCompared() {
         return compared;
     }
 
-    DelayHost forDelays() {
+    @Override
+    public DelayHost forDelays() {
         return forDelays;
     }
 
+    @Override
     public long millis() {
         return corrected(own.read().millis());
     }

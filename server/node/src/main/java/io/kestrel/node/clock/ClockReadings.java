@@ -1,4 +1,4 @@
-package io.kestrel.node.commit;
+package io.kestrel.node.clock;
 
 import io.kestrel.node.delay.previous.SecondHandReadings;
 import java.util.Collection;

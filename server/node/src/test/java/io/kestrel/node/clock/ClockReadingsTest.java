@@ -1,4 +1,4 @@
-package io.kestrel.node.commit;
+package io.kestrel.node.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
