@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.*;
 import java.util.stream.IntStream;
 
 /**
- * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 unaware=0 freezes=0 laggardSeals=0 later=0 limits=0 earlier=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
+ * Usage: Check exhaust|walk|script [file=F voters=ABC,ABCD reads=1 seals=1 floors=1 resumes=0 hides=0 mixes=0 proofs=0 unaware=0 freezes=0 laggardSeals=0 later=0 limits=0 earlier=0 spares=0 movers=0 m=1 terms=3 perTerm=2 log=3 flaw=NONE expect=holds|loss
  *     walks=100000 threads=8 bits=28]. Exits 0 if the outcome is the expected one.
  * In traces, ? marks an unconfirmed node, $ a sealed one, ^ one that has heard of its barrier, ! a rolled-back or wiped one
  * and # a marked one. >3@2 is a floor at entry 3 of term 2, and c a change of membership.
@@ -40,6 +40,7 @@ public final class Check {
         model.later = option("later", 0) == 1;
         model.limits = option("limits", 0) == 1;
         model.earlier = option("earlier", 0);
+        model.spares = option("spares", 0) == 1;
         model.freezes = option("freezes", 0) == 1;
         model.movers = option("movers", 0);
         model.m = option("m", 1);
@@ -129,7 +130,7 @@ public final class Check {
         double across = Math.pow(0.002, random.nextDouble(0.3, 1)), drift = random.nextDouble(0.02, 0.3);
         int sides = random.nextInt();
         // Two wipes stop a cluster for good, so most walks go without.
-        if (random.nextInt(3) > 0) kind[Model.Kind.WIPE.ordinal()] = 0;
+        if (random.nextInt(3) > 0 && !model.spares) kind[Model.Kind.WIPE.ordinal()] = 0;
         Path p = new Path(null, null, model.initial());
         if (model.later) {
             p = withBadDisks(model, throughChanges(model, random), random);

@@ -44,7 +44,8 @@ final class Model {
         EMPTY_DISKS_VOTE,    // a node that has lost data is only discounted
         RETIRED_ARE_FREE,    // among five voters, a retired node that missed its removal is not counted as an old disk
         EARLIER_FOLDERS_VOTE, // a folder of an earlier release counts like any other
-        ONLY_CANDIDATES_ARE_ADOPTED // it votes, and only its own log needs trusted votes
+        ONLY_CANDIDATES_ARE_ADOPTED, // it votes, and only its own log needs trusted votes
+        SPARES_ARE_WHOLE     // a spare's disk is not marked as having lost data when it joins
     }
 
     int voters, m = 1, maxTerm = 3, maxPerTerm = 2, maxLog = 3;
@@ -69,6 +70,8 @@ final class Model {
     boolean limits;
     /** How many of the changes an earlier release makes, with no limits. */
     int earlier;
+    /** With later: whether each node that founded nothing is a spare, and may at any time join with any committed log. */
+    boolean spares;
     Flaw flaw = Flaw.NONE;
     /** Report only a lost entry or a stale read, and roll back only to a prefix of the node's own log. */
     boolean lossOnly;
@@ -375,6 +378,9 @@ final class Model {
         }
         long log = s.nodes[n].log;
         if (wipe) out.accept(new Step(Kind.WIPE, n, -1, 0));
+        if (spares && wipe && !in(groups[0], n))
+            for (Campaign c : s.campaigns)
+                for (int k = 1; k <= c.commit; k++) out.accept(new Step(Kind.WIPE, n, -1, Logs.prefix(c.log, k)));
         if (limits && rollBack && s.nodes[n].away != null) out.accept(new Step(Kind.RETURN, n, -1, 0));
         // A node that founded nothing has no disk that is both blank and unmarked.
         for (int k = in(groups[0], n) ? 0 : 1; rollBack && k <= Logs.len(log); k++) out.accept(new Step(Kind.ROLLBACK, n, -1, Logs.prefix(log, k)));
@@ -620,8 +626,9 @@ final class Model {
                 int seal = flaw == Flaw.SEAL_NOT_COMPARED && step.kind == Kind.ROLLBACK ? sealOf(x) : NO_SEAL;
                 x.log = step.arg;
                 x.votedIn = x.floor = x.forgotten = 0;
-                x.lost = step.kind == Kind.WIPE;
-                x.bad = true;
+                boolean unmarkedSpare = flaw == Flaw.SPARES_ARE_WHOLE && step.kind == Kind.WIPE && step.arg != 0;
+                x.lost = step.kind == Kind.WIPE && !unmarkedSpare;
+                x.bad = !unmarkedSpare || in(current(committedChanges(s)) | outgoing(committedChanges(s)), n);
                 boot(s, n, seal);
             }
         }

@@ -85,4 +85,9 @@ there are at most four changes. These searches have no second machines, frozen p
 `three-to-five.txt` has its output. With `limits=1` no node waits for another or reads its command line. With `earlier=N`, an earlier release makes the first N changes
 with no limits, and the operator then adopts every disk that is not an old copy, however far behind it is.
 
+## Spares
+
+`./spares.sh` runs the searches for [spares](../../spares.md), and `spares.txt` has its output for 20,000 walks each. With `spares=1`, a node that founded nothing may at
+any time, also after it has voted or left, get any committed log with no vote and the mark of lost data. That covers the swap itself, and a disk that goes back to before it.
+
 **Not checked here:** JRaft, timers, `vouch`, the seal's file, and whether the cluster makes progress.

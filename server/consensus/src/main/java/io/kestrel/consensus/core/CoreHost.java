@@ -1,5 +1,7 @@
 package io.kestrel.consensus.core;
 
+import io.kestrel.consensus.rejoin.MembershipNotes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the core knows of the node that it runs in. No method blocks. */
@@ -56,6 +58,26 @@ public interface CoreHost {
     /** Whether that voter is in the zone where both it and this node would have the leader. */
     default boolean isInLeaderZone(String voter) {
         return false;
+    }
+
+    /** Empty if that voter names none, or has never been heard from. */
+    default String zoneOf(String voter) {
+        return "";
+    }
+
+    /** Those that have called lately, and against which nothing speaks. */
+    default List<Spare> spares() {
+        return List.of();
+    }
+
+    /** As far as the log has been stored. */
+    default MembershipNotes membershipNotes() {
+        return MembershipNotes.NONE;
+    }
+
+    /** For how long a voter may be silent before a spare takes its place. 0 leaves that to an operator. */
+    default long replaceAfterNanos() {
+        return 0;
     }
 
     /** The part of this node's status that consensus does not decide. */

@@ -39,6 +39,10 @@ final class Followers {
         learners.add(id);
     }
 
+    boolean isLearner(String id) {
+        return learners.contains(id);
+    }
+
     void removeLearner(String id) {
         learners.remove(id);
     }

@@ -2,6 +2,8 @@ package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.ClusterSize;
+import io.kestrel.consensus.rejoin.MembershipNotes;
+import io.kestrel.consensus.rejoin.MembershipNotes.Swap;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.ArrayList;
@@ -15,7 +17,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One operator's request to a leader: to add, replace or remove a voter, or to move leadership. It goes on tick by tick. */
+/**
+ * One request to a leader: to add, replace or remove a voter, to move leadership, or to note that a former voter's disk is gone. It
+ * goes on tick by tick.
+ */
 public final class MembershipChange {
     private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long NUDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -24,15 +29,22 @@ public final class MembershipChange {
     public enum Kind {
         ADD,
         REMOVE,
-        TRANSFER
+        TRANSFER,
+        /** Since entry format 6. */
+        DECLARE_EMPTIED
     }
 
     /**
      * @param id for a transfer, empty means the best-placed voter
      * @param address of a voter to add
      * @param replaced the voter that leaves in the same joint change as that one joins, or empty
+     * @param unasked the leader has decided it by itself, and so keeps to the {@link SwapLimits}
      */
-    public record Command(Kind kind, String id, String address, String replaced) {
+    public record Command(Kind kind, String id, String address, String replaced, boolean unasked) {
+        public Command(Kind kind, String id, String address, String replaced) {
+            this(kind, id, address, replaced, false);
+        }
+
         public Command(Kind kind, String id, String address) {
             this(kind, id, address, "");
         }
@@ -62,6 +74,7 @@ public final class MembershipChange {
     private final String id;
     private final BooleanSupplier isTurnFree;
     private final List<Consumer<Completion>> callers = new ArrayList<>();
+    private final boolean isOfASpare;
     private Runnable onTick;
     private long stageNanos;
     private boolean handingOver;
@@ -77,6 +90,8 @@ public final class MembershipChange {
         this.command = command;
         this.isTurnFree = isTurnFree;
         id = command.id;
+        isOfASpare = command.kind == Kind.ADD
+                && env.node().spares().stream().anyMatch(spare -> spare.id().equals(command.id));
         stageNanos = env.now();
         onTick = this::awaitOffice;
     }
@@ -91,6 +106,10 @@ public final class MembershipChange {
 
     boolean hasTheTurn() {
         return !ended && !isWaitingToAdd(id);
+    }
+
+    boolean addsASpare() {
+        return isOfASpare && !ended;
     }
 
     boolean isWaitingToAdd(String node) {
@@ -121,6 +140,7 @@ public final class MembershipChange {
                 case ADD -> add(command.address);
                 case REMOVE -> remove(id);
                 case TRANSFER -> transfer();
+                case DECLARE_EMPTIED -> declareEmptied();
             }
         }
     }
@@ -133,7 +153,19 @@ public final class MembershipChange {
         else if (env.node().addedAt(id) instanceof String former && !former.equals(address))
             refuseId("was added before, at " + former);
         else if (command.replaced.equals(env.id())) leaveToSuccessor();
-        else propose(new Barrier(Set.of(), Map.of(id, address)), index -> next(() -> feed(index)));
+        else propose(firstEntry(address), index -> next(() -> feed(index)));
+    }
+
+    private Barrier firstEntry(String address) {
+        return isOfASpare
+                ? MembershipNotes.beginning(id, address, new Swap(command.replaced, command.unasked))
+                : new Barrier(Set.of(), Map.of(id, address));
+    }
+
+    private void declareEmptied() {
+        if (voters().contains(id)) end(new Completion.Impossible(id + " is still a voter. Replace it first."));
+        else if (!env.node().hasVoted(id)) end(new Completion.Impossible(id + " has never been a voter"));
+        else propose(MembershipNotes.declaringEmptied(id), _ -> end(Completion.DONE));
     }
 
     /** The newcomer votes already. The voter that it was to replace may too, if it joined by a plain addition. */
@@ -180,6 +212,8 @@ public final class MembershipChange {
         List<String> wanted = command.appliedTo(voters());
         // Other changes may have been made while this one caught up.
         if (command.objectionAmong(voters()) instanceof String objection) end(new Completion.Impossible(objection));
+        else if (command.unasked && new SwapLimits(env).objection(leader.followers) instanceof String limit)
+            tryLater(limit);
         else if (!command.replaced.isEmpty() || needsEveryVoter(wanted)) changeOnceStored(wanted);
         else changeVoters(wanted);
     }
@@ -297,7 +331,11 @@ public final class MembershipChange {
 
     /** The log already says what was asked for. That holds once a later entry has committed. */
     private void settle() {
-        propose(Barrier.PLAIN, _ -> end(Completion.DONE));
+        boolean callsOff = env.node()
+                .membershipNotes()
+                .unfinishedAmong(env.raft().voters())
+                .containsKey(id);
+        propose(callsOff ? MembershipNotes.callingOff(id) : Barrier.PLAIN, _ -> end(Completion.DONE));
     }
 
     private void propose(Barrier barrier, LongConsumer onApplied) {

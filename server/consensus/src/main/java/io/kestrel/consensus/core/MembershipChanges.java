@@ -23,7 +23,8 @@ final class MembershipChanges {
     }
 
     void begin(Leader leader, Command command, Consumer<Completion> onEnd) {
-        MembershipChange addition = command.kind() == Kind.TRANSFER ? null : waitingToAdd(command.id());
+        boolean changesVoters = command.kind() == Kind.ADD || command.kind() == Kind.REMOVE;
+        MembershipChange addition = changesVoters ? waitingToAdd(command.id()) : null;
         if (addition != null && addition.command.equals(command)) {
             addition.whenEnded(onEnd);
         } else if (!isTurnFree()) {
@@ -42,6 +43,11 @@ final class MembershipChanges {
     void tick() {
         changes.removeIf(MembershipChange::hasEnded);
         if (!changes.isEmpty()) List.copyOf(changes).forEach(MembershipChange::tick);
+    }
+
+    /** Swaps go one at a time from beginning to end. But none waits for an empty newcomer. */
+    boolean hasRoomForASwap() {
+        return isTurnFree() && changes.stream().noneMatch(MembershipChange::addsASpare);
     }
 
     private boolean isTurnFree() {

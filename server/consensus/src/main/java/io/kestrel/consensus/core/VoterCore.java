@@ -20,6 +20,7 @@ public final class VoterCore {
     private final Fitness fitness;
     private final LeaderSearch search;
     private final MembershipChanges changes;
+    private final SwapPolicy swaps;
     private final CallWatch callWatch;
     private final ZonePreference zones;
     private final StallTimer applying = new StallTimer();
@@ -40,6 +41,7 @@ public final class VoterCore {
         fitness = new Fitness(env);
         search = new LeaderSearch(env, poller, this::status);
         changes = new MembershipChanges(env);
+        swaps = new SwapPolicy(env, poller, changes);
         callWatch = new CallWatch(env);
         zones = new ZonePreference(env);
     }
@@ -55,6 +57,7 @@ public final class VoterCore {
         if (leader() == null) timer.onGone(env.id());
         reviewHandOver();
         changes.tick();
+        swaps.tick(timer.leader() != null, leader());
         if (wantsLeader() && lastLeader != null) lastLeader.onDeposed();
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
@@ -127,6 +130,15 @@ public final class VoterCore {
     public void change(MembershipChange.Command command, Consumer<Completion> onEnd) {
         if (leader() instanceof Leader leader) changes.begin(leader, command, onEnd);
         else onEnd.accept(new Completion.TryLater("there is no leader just now"));
+    }
+
+    /** Whether this node leads, and sends that one its log in order to add it. */
+    public boolean isAdding(String node) {
+        return leader() instanceof Leader leader && leader.followers.isLearner(node);
+    }
+
+    public SwapStatus swapStatus() {
+        return swaps.status();
     }
 
     /** Hands leadership over, if this node has it and another is fit, because the process is about to stop. */

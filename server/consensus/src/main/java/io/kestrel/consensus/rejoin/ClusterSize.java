@@ -45,6 +45,11 @@ public final class ClusterSize {
                 : null;
     }
 
+    /** Whether the disk of a former voter counts as an old one, for as long as it has not been emptied. */
+    public static boolean countsFormerDisksAsOld(int voters) {
+        return Quorum.minorityOf(voters) > 1;
+    }
+
     /** Whether every present voter must store the change first, because more disks may be old afterwards. */
     public static boolean needsEveryVoter(int now, int next) {
         return Quorum.minorityOf(next) > Quorum.minorityOf(now);

@@ -12,8 +12,25 @@ record Disk(
         LogPoint forgotten,
         List<Entry> log,
         Voters founders,
-        boolean lostData) {
+        boolean lostData,
+        boolean isOfASpare) {
     static final Disk EMPTY = new Disk(0, "", LogPoint.START, LogPoint.START, List.of(), Voters.NONE, true);
+
+    Disk(
+            long votedTerm,
+            String votedFor,
+            LogPoint floor,
+            LogPoint forgotten,
+            List<Entry> log,
+            Voters founders,
+            boolean lostData) {
+        this(votedTerm, votedFor, floor, forgotten, log, founders, lostData, false);
+    }
+
+    /** A read replica's, which holds committed entries and no promise. */
+    static Disk ofASpare(List<Entry> log) {
+        return new Disk(0, "", LogPoint.START, LogPoint.START, List.copyOf(log), Voters.NONE, true, true);
+    }
 
     static Disk founded(Voters founders) {
         return new Disk(0, "", LogPoint.START, LogPoint.START, List.of(), founders, false);

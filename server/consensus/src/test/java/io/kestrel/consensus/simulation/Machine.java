@@ -28,6 +28,14 @@ final class Machine {
     @Nullable
     NodeProcess frozen;
 
+    /** Its command line has {@code --spare}. */
+    boolean startsAsSpare;
+
+    /** A read replica runs here, in place of a voter's process. */
+    boolean runsAsReplica;
+
+    String zone = "";
+
     /** Of the disk that it has now. */
     Candidacy.Log logStatus = Candidacy.Log.ADOPTED;
 
@@ -90,18 +98,22 @@ final class Machine {
 
     void start() {
         if (hasForeignLog && !cluster.has(Bug.FOREIGN_LOGS_ARE_ONLY_MARKED)) return;
-        if (process == null) process = new NodeProcess(this, cluster);
+        if (process != null) return;
+        runsAsReplica = startsAsSpare && (disk.isOfASpare() || disk.equals(Disk.EMPTY));
+        if (!runsAsReplica) process = new NodeProcess(this, cluster);
     }
 
     /** The kernel closes its connections, and keeps the seal. */
     void kill() {
         process = null;
+        runsAsReplica = false;
         cluster.network.closeConnectionsOf(this);
     }
 
     /** Nobody is told, and the seal is gone. */
     void cutPower() {
         process = null;
+        runsAsReplica = false;
         seal = null;
     }
 
@@ -167,6 +179,6 @@ final class Machine {
 
     @Override
     public String toString() {
-        return process == null ? id + " is down" : process.toString();
+        return process == null ? id + (runsAsReplica ? " is a spare" : " is down") : process.toString();
     }
 }

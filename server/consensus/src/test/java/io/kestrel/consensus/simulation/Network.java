@@ -46,6 +46,12 @@ final class Network {
         cluster.others(machine).forEach(other -> cut(machine, other));
     }
 
+    boolean connects(Machine from, Machine to) {
+        return !isBlocked(from, to)
+                && !cuts.contains(List.of(from.id, to.id))
+                && !cuts.contains(List.of(to.id, from.id));
+    }
+
     void mend() {
         cuts.clear();
         blockedCalls.clear();

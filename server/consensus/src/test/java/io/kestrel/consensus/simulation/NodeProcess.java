@@ -9,11 +9,13 @@ import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.HeartbeatResponse;
 import io.kestrel.consensus.core.PeerPoller;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.Spare;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.MembershipNotes;
 import io.kestrel.consensus.rejoin.Rejoin;
 import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
@@ -22,6 +24,7 @@ import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.log.io.PendingReads;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +47,7 @@ final class NodeProcess implements CoreHost, CoreTransport {
     private final int committedBeforeStart;
     private final List<Runnable> whilePaused = new ArrayList<>();
     private final List<Runnable> awaitingSync = new ArrayList<>();
+    private final Map<Spare, Long> sparesHeardNanos = new LinkedHashMap<>();
     private LogPoint committed;
     private boolean paused;
     private long awakeNanos;
@@ -300,6 +304,35 @@ final class NodeProcess implements CoreHost, CoreTransport {
                 return barrier.addresses().get(node); // No machine moves.
         }
         return null;
+    }
+
+    /** Returns whether the spare is to take a voter's folder. */
+    boolean onCalledBy(Spare spare) {
+        if (paused) return false;
+        sparesHeardNanos.keySet().removeIf(known -> known.id().equals(spare.id()));
+        sparesHeardNanos.put(spare, awakeNanos);
+        return core.isAdding(spare.id()) || raft.voters().contains(spare.id());
+    }
+
+    @Override
+    public List<Spare> spares() {
+        sparesHeardNanos.values().removeIf(heard -> awakeNanos - heard > 4 * StandInSpare.TURN_NANOS);
+        return List.copyOf(sparesHeardNanos.keySet());
+    }
+
+    @Override
+    public MembershipNotes membershipNotes() {
+        return raft.log.notes();
+    }
+
+    @Override
+    public long replaceAfterNanos() {
+        return cluster.replaceAfterNanos;
+    }
+
+    @Override
+    public String zoneOf(String voter) {
+        return cluster.machine(voter).zone;
     }
 
     @Override

@@ -36,8 +36,10 @@ final class RandomFaults {
     private final Map<String, List<Disk>> copies = new TreeMap<>();
     private final Set<Machine> badDisks = new HashSet<>();
     private final Set<NodeProcess> woken = new HashSet<>();
+    private final Set<String> emptied = new HashSet<>();
     private boolean replacesMachines;
     private boolean swapsVoters;
+    private boolean hasSpares;
     private List<Ailment> ailments = FIRST_AILMENTS;
 
     RandomFaults(long seed, int voters, int tolerance, int spareMachines, Bug bug) {
@@ -66,6 +68,16 @@ final class RandomFaults {
         return this;
     }
 
+    /** The leader swaps these in by itself, after a silence that most faults outlast. Their disks go back like any other. */
+    RandomFaults withSpares(int count) {
+        hasSpares = true;
+        cluster.replaceAfterNanos = 200 * Scheduler.MILLISECOND;
+        for (int i = 0; i < count; i++) cluster.newSpare();
+        cluster.runFor(200);
+        cluster.machines.stream().filter(machine -> machine.startsAsSpare).forEach(this::keepCopyOf);
+        return swappingVoters();
+    }
+
     RandomFaults withEveryAilment() {
         ailments = List.of(Ailment.values());
         return this;
@@ -76,6 +88,7 @@ final class RandomFaults {
         for (int fault = 0; fault < FAULTS; fault++) {
             badDisks.removeIf(this::isWhole);
             if (replacesMachines && random.nextInt(3) == 0) replaceOrWake();
+            if (hasSpares && random.nextInt(6) == 0) loseAVoterOrEmptyAFormerOne();
             strike(random.nextInt(3) == 0 ? leaderOrAny() : pick(cluster.machines));
             cluster.runFor(random.nextInt(random.nextBoolean() ? 10 : 250));
         }
@@ -91,6 +104,33 @@ final class RandomFaults {
         cluster.runFor(OPERATORS_PATIENCE_MILLIS);
         badDisks.removeIf(this::isWhole);
         if (cluster.isHeldUpByAnEmptyDisk()) cluster.machines.forEach(this::vouchFor);
+    }
+
+    private void loseAVoterOrEmptyAFormerOne() {
+        if (!(leaderOrAny().process instanceof NodeProcess leader)) return;
+        Machine machine = pick(cluster.machines);
+        if (cluster.checker.voters().contains(machine.id)) {
+            cluster.note(machine.id + " falls silent");
+            if (random.nextBoolean()) machine.kill();
+            else cutOff(List.of(machine));
+            cluster.runFor(random.nextInt(300, 1500));
+        } else if (leader.hasVoted(machine.id)) {
+            machine.cutPower();
+            machine.disk = Disk.EMPTY;
+            copies.remove(machine.id);
+            badDisks.remove(machine);
+            emptied.add(machine.id);
+            askLeader(Kind.DECLARE_EMPTIED, machine);
+        }
+    }
+
+    /** The nodes that have voted and left, and whose disks the operator has not emptied. */
+    long formerVotersWithDisks() {
+        NodeProcess leader = cluster.leader().running();
+        return cluster.machines.stream()
+                .map(machine -> machine.id)
+                .filter(id -> leader.hasVoted(id) && !leader.raft.voters().contains(id) && !emptied.contains(id))
+                .count();
     }
 
     private void strike(Machine machine) {
@@ -121,8 +161,11 @@ final class RandomFaults {
     }
 
     private void copyDisk(Machine machine) {
-        if (swapsVoters || isMembershipSettled())
-            copies.computeIfAbsent(machine.id, _ -> new ArrayList<>()).add(machine.disk);
+        if (swapsVoters || isMembershipSettled()) keepCopyOf(machine);
+    }
+
+    private void keepCopyOf(Machine machine) {
+        copies.computeIfAbsent(machine.id, _ -> new ArrayList<>()).add(machine.disk);
     }
 
     private boolean isMembershipSettled() {
@@ -165,7 +208,9 @@ final class RandomFaults {
     }
 
     private void putBack(Machine machine, Disk disk) {
-        if (!mayTurnBad(machine, disk.equals(Disk.EMPTY))) return;
+        // Until it has joined, a spare has promised nothing.
+        boolean isOutsider = machine.disk.isOfASpare() && !badDisks.contains(machine) && disk.isOfASpare();
+        if (!isOutsider && !mayTurnBad(machine, disk.equals(Disk.EMPTY))) return;
         restart(machine, "gets a disk with " + disk.log().size() + " entries", () -> {
             if (random.nextBoolean()) machine.kill();
             else machine.cutPower();

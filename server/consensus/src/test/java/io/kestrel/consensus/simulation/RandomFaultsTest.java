@@ -69,6 +69,26 @@ class RandomFaultsTest {
         assertRunsAreSafeAndBusy(3, seed -> new RandomFaults(seed, voters, tolerance, 3, Bug.NONE).swappingVoters());
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 2"})
+    void norWhileTheLeaderSwapsInSparesByItself(int voters, int tolerance) {
+        long[] swaps = Seeds.of(100)
+                .map(seed -> {
+                    var faults = new RandomFaults(seed, voters, tolerance, 0, Bug.NONE)
+                            .withSpares(3)
+                            .withEveryAilment();
+                    faults.run();
+                    if (voters == 5)
+                        assertThat(faults.formerVotersWithDisks())
+                                .as("seed %d", seed)
+                                .isLessThanOrEqualTo(1);
+                    return faults.cluster.checker.changesOfVoters();
+                })
+                .toArray();
+
+        assertThat(LongStream.of(swaps).sum()).isGreaterThanOrEqualTo(swaps.length / 2);
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7, 3, 1, 2, Bug.NONE).describe())

@@ -41,6 +41,8 @@ final class SimulatedCluster {
     /** While it is not 0, each leader is offered a sale that takes this long to send. */
     long hugeSaleNanos;
 
+    long replaceAfterNanos;
+
     long heartbeats;
     long polls;
 
@@ -80,6 +82,16 @@ final class SimulatedCluster {
         var machine = new Machine("n" + (machines.size() + 1), Disk.EMPTY, this);
         machines.add(machine);
         machine.start();
+        return machine;
+    }
+
+    /** Empty and running. */
+    Machine newSpare() {
+        var machine = new Machine("n" + (machines.size() + 1), Disk.ofASpare(List.of()), this);
+        machine.startsAsSpare = true;
+        machines.add(machine);
+        machine.start();
+        new StandInSpare(machine, this).turn();
         return machine;
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.consensus.simulation;
 
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.MembershipNotes;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class StandInLog {
     private final NodeProcess process;
     private final List<Entry> entries;
+    private MembershipNotes notes = MembershipNotes.NONE;
     private int commitIndex;
     private int appliedIndex;
 
@@ -74,8 +76,14 @@ final class StandInLog {
     }
 
     private void noteBarrier(int index) {
-        if (entries.get(index - 1).barrier() instanceof Barrier barrier)
-            process.rejoin.onStored(barrier, new LogPoint(index, termAt(index)));
+        if (!(entries.get(index - 1).barrier() instanceof Barrier barrier)) return;
+        process.rejoin.onStored(barrier, new LogPoint(index, termAt(index)));
+        notes = notes.after(barrier);
+    }
+
+    /** As in a node, they outlast an entry that is cut. */
+    MembershipNotes notes() {
+        return notes;
     }
 
     /** Writes the log as it is now. */
