@@ -140,7 +140,8 @@ public final class EventIndex implements AutoCloseable {
         index.flusher.haveSweepsWait(!index.checked);
         index.flusher.start();
         for (DerivedStructure structure : index.derived)
-            index.upkeeps.add(Upkeep.start("index-upkeep", structure, store, index.flusher::stopIfTheDiskHasFailed));
+            index.upkeeps.add(Upkeep.start(
+                    "index-upkeep", structure, store, index::isUpkeepRoutine, index.flusher::stopIfTheDiskHasFailed));
         var _ = index.failure.thenRun(() -> index.upkeeps.forEach(Upkeep::stop));
         var rewriter = new FileRewriter(new OutdatedFiles(store), index.flusher::stopIfTheDiskHasFailed);
         index.rewriter = rewriter;
@@ -148,6 +149,11 @@ public final class EventIndex implements AutoCloseable {
         var _ = index.failure.thenRun(store::stopMerging);
         rewriter.start();
         return index;
+    }
+
+    /** Until then look-ups cost more, so the upkeep saves more processor time than it takes. */
+    private boolean isUpkeepRoutine() {
+        return keyFilter.isWarm() && summaries.isWhole();
     }
 
     /** Leaves it to the caller to drive the {@link #flusher()}, as a simulation does. */

@@ -2,10 +2,12 @@ package io.kestrel.index.derived;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.log.io.BusyCores;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,25 +19,35 @@ public final class Upkeep {
 
     private final DerivedStructure structure;
     private final IndexStore database;
+    private final BooleanSupplier canWait;
     private final Predicate<UncheckedIOException> stopIfTheDiskHasFailed;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::run);
+    private final BusyCores cores = new BusyCores();
     private volatile boolean stopping;
 
     private Upkeep(
-            DerivedStructure structure, IndexStore database, Predicate<UncheckedIOException> stopIfTheDiskHasFailed) {
+            DerivedStructure structure,
+            IndexStore database,
+            BooleanSupplier canWait,
+            Predicate<UncheckedIOException> stopIfTheDiskHasFailed) {
         this.structure = structure;
         this.database = database;
+        this.canWait = canWait;
         this.stopIfTheDiskHasFailed = stopIfTheDiskHasFailed;
     }
 
-    /** @param stopIfTheDiskHasFailed is told of each failed step. If it says no, that was a shortage, and the step is tried again. */
+    /**
+     * @param canWait whether it may give way on busy cores
+     * @param stopIfTheDiskHasFailed is told of each failed step. If it says no, that was a shortage, and the step is tried again.
+     */
     public static Upkeep start(
             String threadName,
             DerivedStructure structure,
             IndexStore database,
+            BooleanSupplier canWait,
             Predicate<UncheckedIOException> stopIfTheDiskHasFailed) {
-        var upkeep = new Upkeep(structure, database, stopIfTheDiskHasFailed);
+        var upkeep = new Upkeep(structure, database, canWait, stopIfTheDiskHasFailed);
         upkeep.thread.setName(threadName);
         upkeep.thread.start();
         return upkeep;
@@ -44,7 +56,8 @@ public final class Upkeep {
     private void run() {
         try {
             while (!stopping && database.damage() == null) {
-                if (!step()) LockSupport.parkNanos(IDLE_WAIT.toNanos());
+                if (step()) cores.giveWay(() -> !stopping && canWait.getAsBoolean());
+                else LockSupport.parkNanos(IDLE_WAIT.toNanos());
             }
         } catch (DamagedIndexException damage) {
             database.remember(damage);

@@ -1,5 +1,6 @@
 package io.kestrel.index.flush;
 
+import io.kestrel.index.rocks.RocksStore;
 import java.time.Duration;
 
 /**
@@ -10,7 +11,6 @@ final class CompactionRateLimiter {
     /** Flushes give way to compaction beyond this many files, because each one slows every look-up. */
     static final int MOST_FILES = 80;
 
-    private static final int CALM_FILES = 40;
     private static final int FILES_PER_DOUBLING = 7;
     private static final int MOST_DOUBLINGS = 5;
     private static final int QUIET_DOUBLINGS = 3;
@@ -32,7 +32,7 @@ final class CompactionRateLimiter {
 
     long bytesPerSecond(int uncompactedFiles, long nowNanos) {
         int least = nowNanos - filledNanos > QUIET.toNanos() ? QUIET_DOUBLINGS : 0;
-        int doublings = Math.ceilDiv(uncompactedFiles - CALM_FILES, FILES_PER_DOUBLING);
+        int doublings = Math.ceilDiv(uncompactedFiles - RocksStore.CALM_FILES, FILES_PER_DOUBLING);
         return busyBytesPerSecond << Math.clamp(doublings, least, MOST_DOUBLINGS);
     }
 }

@@ -13,6 +13,7 @@ import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.rocks.RocksErrors;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.BusyCores;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,6 +54,7 @@ public final class Flusher {
     private final TailCompactor tailCompactor;
     private final FilterWarmer warmer;
     private final CompactionRateLimiter pace;
+    private final BusyCores cores = new BusyCores();
     private final long fullMemtableBytes;
     private final ChainHead origin;
     private final SyncedLog log;
@@ -160,7 +162,7 @@ public final class Flusher {
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
-            writer.afterIngest(frozen, derived, memory.memtablesToFlush() > 1, spread);
+            writer.afterIngest(frozen, derived, memory.memtablesToFlush() > 2, spread);
             memory.flushed();
             sweepsWait = false;
             if (frozen.memtable().usedBytes() >= fullMemtableBytes) pace.onFullMemtable(System.nanoTime());
@@ -172,7 +174,10 @@ public final class Flusher {
     private FlushRateLimiter paceFor(Memtable memtable) {
         return new FlushRateLimiter(
                 4L * memtable.terms.size() + 2L * memtable.keys.size(),
-                () -> stopping || settling || memory.memtablesToFlush() > 1 ? 1 : memory.activeFull());
+                () -> stopping || settling
+                        ? Double.POSITIVE_INFINITY
+                        : memory.memtablesToFlush() - 1 + memory.activeFull(),
+                cores);
     }
 
     private void sweepIfDue() {

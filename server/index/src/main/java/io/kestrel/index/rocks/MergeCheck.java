@@ -47,9 +47,10 @@ final class MergeCheck {
     /**
      * For any thread, while the inputs are still there.
      *
+     * @param onEntry may rest
      * @throws DamagedIndexException if the table is wrong
      */
-    void requireRight(Path file) throws IOException {
+    void requireRight(Path file, Runnable onEntry) throws IOException {
         try (var table = TableFile.open(file)) {
             TableEntries written = TableEntries.askingTheFilter(table);
             require(!written.isOver());
@@ -57,6 +58,7 @@ final class MergeCheck {
             try (var inputs = new MergeInputs(folder, plan.runs(), first)) {
                 var key = new ReusedBytes();
                 for (; written.keyInto(key); written.next()) {
+                    onEntry.run();
                     while (!inputs.isAt(key)) require(!inputs.isOver() && skipIfNeedless(inputs));
                     requireSame(key, written, inputs);
                 }

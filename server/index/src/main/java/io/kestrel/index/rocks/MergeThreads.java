@@ -39,6 +39,7 @@ final class MergeThreads {
     }
 
     void start() {
+        merges.pacer.start();
         threads.forEach(Thread::start);
     }
 
@@ -50,6 +51,7 @@ final class MergeThreads {
     /** It does not wait. Closing the store ends a merge that is under way. */
     void stop() {
         stopping = true;
+        merges.pacer.stop();
         wake();
     }
 

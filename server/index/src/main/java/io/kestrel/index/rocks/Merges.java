@@ -2,6 +2,7 @@ package io.kestrel.index.rocks;
 
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.log.io.BusyCores;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,7 @@ final class Merges extends AbstractEventListener {
     private static final boolean ITS_THREADS_CAN_CALL =
             ClassLoader.getSystemClassLoader().equals(RocksDB.class.getClassLoader());
 
+    final MergePacer pacer;
     private final RocksStore store;
     private final IndexOptions options;
     private final Set<MergePlan> running = ConcurrentHashMap.newKeySet();
@@ -63,6 +65,11 @@ final class Merges extends AbstractEventListener {
         super(EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED, EnabledEventCallback.ON_TABLE_FILE_CREATED);
         this.store = store;
         this.options = options;
+        this.pacer = new MergePacer(
+                store.settings.mergeRate,
+                new BusyCores(),
+                () -> !running.isEmpty(),
+                () -> !store.isDisconnecting() && store.uncompactedFiles() <= RocksStore.CALM_FILES);
     }
 
     boolean areRunning() {
@@ -123,6 +130,7 @@ final class Merges extends AbstractEventListener {
             throw explain(e);
         }
         running.add(plan);
+        pacer.onMergeBegun();
         synchronized (this) {
             beginning = check;
         }
@@ -177,7 +185,7 @@ final class Merges extends AbstractEventListener {
     /** False after a shortage. */
     private boolean settles(MergeCheck check, Path file) {
         try {
-            check.requireRight(file);
+            check.requireRight(file, pacer::awaitTurn);
             if (check.isWhole()) store.record().doWithout(check.plan.inputs());
             store.record().addMerged(file);
             return true;

@@ -20,7 +20,6 @@ import org.rocksdb.EnvOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.StringAppendOperator;
 
@@ -30,7 +29,8 @@ final class RocksSettings implements AutoCloseable {
     /** Files are written back in steps this small, so that a sync of the log never queues behind a whole file. */
     private static final long WRITE_BACK_BYTES = MIB / 2;
 
-    private static final long RATE_REFILL_MICROS = 10_000;
+    /** A merge fills this in about 10 ms, and meets the {@link MergeRate} only then. */
+    private static final long MERGE_BUFFER_BYTES = MIB / 8;
 
     /** A partition of a filter or of a block index. One that is not cached then costs one page of the disk. */
     static final int METADATA_BLOCK_BYTES = 4096;
@@ -48,8 +48,8 @@ final class RocksSettings implements AutoCloseable {
     static final int MOST_OPEN_FILES = Math.clamp(processFileLimit() / 3 - FILES_OF_OTHERS, 2048, 16_384);
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
-    private final RateLimiter compactionRate;
 
+    final MergeRate mergeRate;
     final Options database;
     /** For a flush's postings. Every look-up asks each such file, and a filter in one piece answers in half the time. */
     final Options freshPostings;
@@ -63,7 +63,7 @@ final class RocksSettings implements AutoCloseable {
     RocksSettings(IndexOptions options) {
         NativeLibrary.load();
 
-        compactionRate = own(new RateLimiter(options.compactionBytesPerSecond(), RATE_REFILL_MICROS));
+        mergeRate = new MergeRate(options.compactionBytesPerSecond());
         var joining = own(new StringAppendOperator(""));
         database = withTables(options, true)
                 .setCreateIfMissing(true)
@@ -76,7 +76,8 @@ final class RocksSettings implements AutoCloseable {
                 .setDisableAutoCompactions(true)
                 .setNumLevels(LEVELS)
                 .setTargetFileSizeBase(options.fileBytes())
-                .setRateLimiter(compactionRate)
+                .setRateLimiter(mergeRate.limiter)
+                .setWritableFileMaxBufferSize(MERGE_BUFFER_BYTES)
                 .setBytesPerSync(WRITE_BACK_BYTES)
                 // A start opens only some of the files, however many there are.
                 .setMaxOpenFiles(MOST_OPEN_FILES)
@@ -118,10 +119,6 @@ final class RocksSettings implements AutoCloseable {
     /** Before the database is opened. */
     void tell(AbstractEventListener listener) {
         database.setListeners(List.of(own(listener)));
-    }
-
-    void limitCompaction(long bytesPerSecond) {
-        compactionRate.setBytesPerSecond(bytesPerSecond);
     }
 
     /** As text, since the Java classes lack the two checks of memory. */
@@ -170,5 +167,6 @@ final class RocksSettings implements AutoCloseable {
     @Override
     public void close() {
         while (!owned.isEmpty()) owned.pop().close();
+        mergeRate.close();
     }
 }

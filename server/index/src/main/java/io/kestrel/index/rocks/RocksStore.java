@@ -37,6 +37,9 @@ public final class RocksStore implements IndexStore {
         T on(RocksDB rocks) throws RocksDBException;
     }
 
+    /** With more uncompacted files than this, merges are behind. */
+    public static final int CALM_FILES = 40;
+
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final long UNCAPPED_BYTES_PER_SECOND = 1L << 30;
 
@@ -370,7 +373,7 @@ public final class RocksStore implements IndexStore {
 
     @Override
     public void limitCompaction(long bytesPerSecond) {
-        settings.limitCompaction(bytesPerSecond);
+        settings.mergeRate.setCap(bytesPerSecond);
     }
 
     @Override
@@ -492,7 +495,7 @@ public final class RocksStore implements IndexStore {
                 disconnecting = true;
                 rocks.cancelAllBackgroundWork(false);
                 // It notices that only once its buffer is written. The flusher sets the cap again after a reopening.
-                settings.limitCompaction(UNCAPPED_BYTES_PER_SECOND);
+                settings.mergeRate.setCap(UNCAPPED_BYTES_PER_SECOND);
             }
         } finally {
             gate.unlockRead(stamp);

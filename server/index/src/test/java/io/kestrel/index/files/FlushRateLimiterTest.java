@@ -2,6 +2,7 @@ package io.kestrel.index.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.log.io.BusyCores;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -11,8 +12,10 @@ class FlushRateLimiterTest {
     private double nextMemtableFull;
     private long nowNanos;
     private int rests;
+    private long lateNanos;
+    private final BusyCores cores = new BusyCores(() -> nowNanos, nap -> nowNanos += nap + lateNanos);
     private final FlushRateLimiter pace =
-            new FlushRateLimiter(STEPS, () -> nextMemtableFull, () -> nowNanos, _ -> rests++);
+            new FlushRateLimiter(STEPS, () -> nextMemtableFull, cores, () -> nowNanos, _ -> rests++);
 
     @Test
     void itRestsOnlyWhileItIsAheadOfTheNextMemtable() {
@@ -33,6 +36,22 @@ class FlushRateLimiterTest {
     void itEndsThoughTheNextMemtableNeverFills() {
         work(STEPS);
         assertThat(rests).isBetween(1, 3 * STEPS / 1024);
+    }
+
+    @Test
+    void onBusyCoresItGivesWayUntilItIsLate() {
+        lateNanos = 2_000_000;
+        nowNanos += 10_000_000_000L;
+        nextMemtableFull = 0.5;
+        long before = nowNanos;
+        work(1024);
+        assertThat(nowNanos - before).isGreaterThan(1_000_000_000);
+
+        nowNanos += 10_000_000_000L;
+        nextMemtableFull = 1.5;
+        before = nowNanos;
+        work(STEPS - 1024);
+        assertThat(nowNanos - before).as("nothing but its work").isEqualTo(1023 * 1_000_000L);
     }
 
     @Test

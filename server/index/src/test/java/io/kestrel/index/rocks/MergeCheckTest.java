@@ -135,7 +135,7 @@ class MergeCheckTest {
                     folder, new MergePlan(List.of(live.subList(0, 1), live.subList(1, 2)), 1, live.subList(2, 3)));
             String[] written = outputs.split("\\|", -1);
             for (String table : written)
-                check.requireRight(Path.of(write(store, table).getFirst()));
+                check.requireRight(Path.of(write(store, table).getFirst()), () -> {});
             check.requireWhole(written.length);
         }
     }

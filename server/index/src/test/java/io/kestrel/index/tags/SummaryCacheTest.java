@@ -13,6 +13,7 @@ import io.kestrel.index.files.FlushRateLimiter;
 import io.kestrel.index.memtable.ImmutableMemtable;
 import io.kestrel.index.memtable.Memtable;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.io.BusyCores;
 import io.kestrel.model.Event;
 import io.kestrel.model.Query;
 import java.io.IOException;
@@ -65,7 +66,7 @@ class SummaryCacheTest {
         var end = new IndexCheckpoint(new ChainHead(20, ChainHead.EMPTY.hash(), 0), 1, 0);
         cache.update(
                 new ImmutableMemtable(memtableWithFanAt(10, 15), end, null, OptionalLong.empty()),
-                new FlushRateLimiter(1, () -> 1));
+                new FlushRateLimiter(1, () -> 2, new BusyCores()));
     }
 
     private static TermProbe probe(String tag) {
