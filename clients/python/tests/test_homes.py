@@ -69,23 +69,39 @@ def clock(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(time, "monotonic", lambda: Played.now)
 
 
-@pytest.mark.parametrize(("voters", "homes"), [(3, [0, 1, 2]), (5, [1, 2, 3, 4])])
-def test_clients_spread_evenly_and_spare_the_leader_of_more_than_three(voters: int, homes: list[int]) -> None:
+@pytest.mark.parametrize(("voters", "homes"), [(3, [1, 2]), (5, [1, 2, 3, 4])])
+def test_clients_spread_evenly_and_spare_the_leader(voters: int, homes: list[int]) -> None:
     clients = Counter(Played(voters).home() for _ in range(500 * len(homes)))
     assert clients.keys() == {f"n{n}:1" for n in homes}
     assert min(clients.values()) > 350
 
 
+def test_the_leader_of_three_shares_the_clients_of_a_lost_follower() -> None:
+    homes = set()
+    for _ in range(200):
+        client = Played()
+        client.frozen = {client.home()}
+        homes.add(client.home() == client.leader)
+    assert homes == {True, False}
+
+
 def test_a_client_keeps_its_home_through_an_election_but_passes_over_the_old_leader_for_a_while() -> None:
-    client = Played()
+    client = Played(2)
     home = client.home()
-    for leader in client.voters:
+    for leader in client.voters * 2:
         deposed = client.leader
         client.elect(leader)
         client.refusals = 1
         assert (client.home() == home) == (home != deposed)
         Played.now += 6
         assert client.home() == home
+
+
+def test_a_client_leaves_a_home_that_has_become_the_leader() -> None:
+    client = Played()
+    client.elect(client.home())
+    Played.now += 6
+    assert client.home() != client.leader
 
 
 def test_a_frozen_home_is_left_in_a_second_costs_little_afterwards_and_is_returned_to() -> None:
@@ -154,7 +170,7 @@ def test_a_subscription_leaves_each_new_leader_without_a_gap_unless_a_follower_i
 
 
 @pytest.mark.parametrize(
-    ("voters", "zone", "homes"), [(3, "a", [0]), (5, "a", [1, 2, 3, 4]), (5, "b", [1, 2]), (3, "elsewhere", [0, 1, 2])]
+    ("voters", "zone", "homes"), [(3, "a", [0]), (5, "a", [1, 2, 3, 4]), (5, "b", [1, 2]), (3, "elsewhere", [1, 2])]
 )
 def test_clients_keep_to_their_zone_if_it_has_a_voter_for_them(voters: int, zone: str, homes: list[int]) -> None:
     assert {Played(voters, zone).home() for _ in range(200)} == {f"n{n}:1" for n in homes}

@@ -8,7 +8,7 @@ const SILENT_MILLIS = 750;
 const FAILED_MILLIS = 5_000;
 /** The same if a read was left waiting, as by a node whose disk is full or hangs. Each further try would wait too. */
 export const STUCK_MILLIS = 30_000;
-/** With more voters than this, the others can spare the leader all calls. */
+/** With more voters than this, even the clients in the leader's own zone spare it. */
 const FEW_VOTERS = 3;
 
 const UNUSABLE = 0;
@@ -83,9 +83,11 @@ export class Node {
 
 /** The node for the client's reads and appends. It is the same one for as long as that serves. */
 export function home(nodes: Node[], avoided?: Node): Node | undefined {
-  const spared = (node: Node) => Number(node.leads && node.status!.members.filter((m) => m.voter).length > FEW_VOTERS);
+  const leadsMany = (node: Node) => node.leads && node.status!.members.filter((m) => m.voter).length > FEW_VOTERS;
+  const distance = (node: Node) =>
+    4 * Number(leadsMany(node)) + 2 * Number(!node.near) + Number(isSparedStreams(nodes, node));
   return best(nodes, FRONT, avoided).sort(
-    (a, b) => a.failedAt - b.failedAt || spared(a) - spared(b) || Number(b.near) - Number(a.near) || a.lot - b.lot,
+    (a, b) => a.failedAt - b.failedAt || distance(a) - distance(b) || a.lot - b.lot,
   )[0];
 }
 

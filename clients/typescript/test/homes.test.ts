@@ -28,10 +28,10 @@ function drawn(draw: () => Node | undefined): string[] {
   return distinct;
 }
 
-test("clients spread evenly, and spare the leader of more than three", () => {
+test("clients spread evenly, and spare the leader", () => {
   assert.deepEqual(
     drawn(() => home(voters(3))),
-    ["n0", "n1", "n2"],
+    ["n1", "n2"],
   );
   assert.deepEqual(
     drawn(() => home(voters(5))),
@@ -39,8 +39,17 @@ test("clients spread evenly, and spare the leader of more than three", () => {
   );
 });
 
+test("the leader of three takes clients while a follower is lost", () => {
+  const withoutOne = () => {
+    const nodes = voters(3);
+    nodes[1]!.status = undefined;
+    return home(nodes);
+  };
+  assert.deepEqual(drawn(withoutOne), ["n0", "n2"]);
+});
+
 test("a client keeps its home although calls fail in an election", () => {
-  const nodes = voters(3);
+  const nodes = voters(2);
   const own = home(nodes)!;
   nodes.forEach((leader, n) => {
     own.noteFailure();

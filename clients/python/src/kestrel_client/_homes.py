@@ -15,7 +15,7 @@ REVIEW_SECONDS = 5.0
 PROBE_SECONDS = 0.25
 # Trying a lost machine, or a node whose disk is full or hangs, holds up a call. So it is done seldom.
 _ABSENT_SECONDS = 30.0
-# With more voters than this, the others can spare the leader all calls.
+# With more voters than this, even the clients in the leader's own zone spare it.
 _FEW_VOTERS = 3
 
 
@@ -55,7 +55,14 @@ class Homes:
         return self._patience[address]
 
     def for_calls(self) -> list[str]:
-        return self._ranked(self._voters) if len(self._voters) <= _FEW_VOTERS else self.followers()
+        """The leader is spared while two followers serve. A lone one is needed for every commit, as the leader is."""
+        followers = self.followers()
+        if len(self._voters) > _FEW_VOTERS:
+            return followers
+        voters = self._ranked(self._voters)
+        if len(followers) < 2:
+            return voters
+        return sorted(voters, key=lambda address: (address not in self._near, address == self.leader))
 
     def followers(self) -> list[str]:
         return self._ranked(voter for voter in self._voters if voter != self.leader)

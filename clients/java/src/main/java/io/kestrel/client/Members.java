@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,10 @@ final class Members {
     private static final int LEAVE_LEADER_TICKS = Loop.ticksIn(2_000);
 
     private static final int REPLICAS_KEPT = 2;
-    /** With more, the followers can carry all clients, and the leader has more of them to feed. */
-    private static final int MOST_VOTERS_WITH_A_SERVING_LEADER = 3;
+    /** With more, the leader has so many followers to feed that even the clients in its own zone spare it. */
+    private static final int FEW_VOTERS = 3;
 
+    /** A lone follower is needed for every commit, just as the leader is. */
     private static final int FOLLOWERS_THAT_NEED_NO_HELP = 2;
 
     /** The clients of one process take the voters in turn, and processes start at random. */
@@ -55,7 +57,7 @@ final class Members {
     /** The assigned voter becomes the home as soon as its answer to a ping shows it to be well. */
     boolean returning;
 
-    private boolean sparesLeader;
+    private int voterCount;
     private boolean hasMetReplicas;
     private @Nullable Node replicaReader;
     private long term;
@@ -89,7 +91,7 @@ final class Members {
     /** Null if all nodes are resting. */
     @Nullable
     Node home() {
-        if (home == null || home.hasFailed() || !home.isResponsive()) home = choose(sparesLeader);
+        if (home == null || home.hasFailed() || !home.isResponsive()) home = choose(sparesLeader());
         return home;
     }
 
@@ -137,6 +139,23 @@ final class Members {
         return node.member && node.isResponsive() && !node.isShunned();
     }
 
+    /** An append at the leader costs it a front's work, and a round trip for its second index. */
+    private boolean sparesLeader() {
+        return hasEnoughFollowers() && !(voterCount <= FEW_VOTERS && isLeaderAloneInTheZone());
+    }
+
+    private boolean hasEnoughFollowers() {
+        return followersThatServe().count() >= FOLLOWERS_THAT_NEED_NO_HELP;
+    }
+
+    private boolean isLeaderAloneInTheZone() {
+        return leader != null && leader.near && followersThatServe().noneMatch(node -> node.near);
+    }
+
+    private Stream<Node> followersThatServe() {
+        return snapshot.stream().filter(node -> node.voter && !node.equals(leader) && servesWell(node));
+    }
+
     /** Calls are slow, though they are answered. Reads may be at either of the two, so both change. */
     void tryAnotherHome() {
         if (home != null) home = insteadOf(home);
@@ -147,7 +166,7 @@ final class Members {
     private Node insteadOf(Node slow) {
         List<Node> others = snapshot.stream()
                 .filter(node -> node.voter == slow.voter && !node.equals(slow) && servesWell(node))
-                .filter(node -> !sparesLeader || !node.equals(leader))
+                .filter(node -> !node.equals(leader) || !sparesLeader())
                 .toList();
         return others.isEmpty() ? slow : others.get(ThreadLocalRandom.current().nextInt(others.size()));
     }
@@ -245,7 +264,7 @@ final class Members {
             if (node.voter && node.member) node.shun(0);
         }
         if (!old.equals(winner)) avoid(old, Node.SHUN_TICKS);
-        if (sparesLeader && (winner.equals(assigned) || winner.equals(home))) refreshIn(LEAVE_LEADER_TICKS);
+        if (winner.equals(assigned) || winner.equals(home)) refreshIn(LEAVE_LEADER_TICKS);
         if (assigned == null || assigned.isShunned()) return;
         returning = true;
         ping(assigned);
@@ -298,9 +317,9 @@ final class Members {
             node.near = member.isIn(zone);
         }
         for (Node node : nodes.values()) node.member |= listed.contains(node.address);
-        sparesLeader = voters.size() > MOST_VOTERS_WITH_A_SERVING_LEADER;
+        voterCount = voters.size();
         // The assigned voter may be away for long, or not be known.
-        if (sparesLeader && home != null && home.equals(leader)) home = null;
+        if (home != null && home.equals(leader) && sparesLeader()) home = null;
         if (!status.ready() || listed.isEmpty() || listed.size() < voters.size()) return;
         for (Node node : all()) {
             if (!node.voter) continue;
@@ -323,12 +342,12 @@ final class Members {
         List<Member> inOrder = new ArrayList<>(voters);
         inOrder.sort(Comparator.comparing(Member::id));
         if (voters.stream()
-                .anyMatch(voter ->
-                        voter.isIn(zone) && !(sparesLeader && voter.id().equals(leaderId))))
+                .anyMatch(voter -> voter.isIn(zone)
+                        && !(voterCount > FEW_VOTERS && voter.id().equals(leaderId))))
             inOrder.removeIf(voter -> !voter.isIn(zone));
         int choices = inOrder.size();
         Member own = inOrder.remove(Math.floorMod(number, choices));
-        if (sparesLeader && own.id().equals(leaderId))
+        if (own.id().equals(leaderId) && choices > 1 && voterCount > FOLLOWERS_THAT_NEED_NO_HELP)
             own = inOrder.get(Math.floorMod(number / choices, inOrder.size()));
         assigned = at(own.grpcAddress());
         returning = true;
@@ -340,11 +359,7 @@ final class Members {
      */
     private void relieveLeader() {
         Node busiest = leader;
-        if (busiest == null) return;
-        long followers = snapshot.stream()
-                .filter(node -> node.voter && !node.equals(busiest) && servesWell(node))
-                .count();
-        if (followers < FOLLOWERS_THAT_NEED_NO_HELP) return;
+        if (busiest == null || !hasEnoughFollowers()) return;
         for (Feed<?> feed : List.copyOf(route.feeds)) {
             if (feed.isOn(busiest)) feed.leaveVoter();
         }

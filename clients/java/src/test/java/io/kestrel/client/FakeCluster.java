@@ -67,24 +67,32 @@ final class FakeCluster implements AutoCloseable {
     }
 
     KestrelClient connect(int node) {
+        return builder(node).build();
+    }
+
+    private KestrelClient.Builder builder(int node) {
         return KestrelClient.builder(List.of(nodes.get(node).address))
                 .runtime(runtime)
-                .timeout(PATIENCE)
-                .build();
+                .timeout(PATIENCE);
     }
 
     /** A client that has had time to find the other members and the leader. */
     KestrelClient connectAndSettle() {
-        KestrelClient client = connect(leader);
+        return settled(connect(leader));
+    }
+
+    private KestrelClient settled(KestrelClient client) {
         await(() -> nodes.stream().filter(node -> node.pings.get() > 0).count() >= Math.min(2, nodes.size())
                 && client.stats().leaderChanges() > 0);
         return client;
     }
 
-    /** A settled client whose home is this voter. */
+    /** A settled client whose home is this voter. Only a client in the leader's own zone stays with the leader. */
     KestrelClient connectAt(int home) {
+        if (home == leader) nodes.get(home).zone = "central";
         while (true) {
-            KestrelClient client = connectAndSettle();
+            KestrelClient client =
+                    home == leader ? settled(builder(home).zone("central").build()) : connectAndSettle();
             if (homeOf(client) == home) return client;
             client.close();
         }

@@ -27,8 +27,24 @@ class HomeTest {
     private static final Read ANYTHING = Read.of(Selection.count(Query.ALL));
 
     @Test
-    void clientsSpreadEvenlyOverThreeVoters() {
-        assertThat(clientsAtEach(3, 12)).containsExactly(4, 4, 4);
+    void clientsSpareTheLeaderOfThree() {
+        assertThat(clientsAtEach(3, 12)).containsExactly(0, 6, 6);
+    }
+
+    @Test
+    void theLeaderSharesTheClientsOfALostFollowerWithTheOtherOne() {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            List<KestrelClient> clients = IntStream.range(0, 30)
+                    .mapToObj(each -> cluster.connectAt(1))
+                    .toList();
+            cluster.nodes.get(1).kill();
+
+            for (KestrelClient client : clients)
+                assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(Committed.class);
+
+            assertThat(cluster.nodes.get(0).appends).hasPositiveValue();
+            assertThat(cluster.nodes.get(2).appends).hasPositiveValue();
+        }
     }
 
     @Test

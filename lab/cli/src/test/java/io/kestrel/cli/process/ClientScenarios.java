@@ -300,18 +300,18 @@ abstract class ClientScenarios extends HistoryScenarios {
     }
 
     @Scenario
-    void clientsThatAreGivenOneAddressSpreadOverAllVoters() {
+    void clientsThatAreGivenOneAddressSpreadOverTheFollowers() {
         String given =
                 cluster.proxy.addressOf(cluster.nodes.followers().getFirst().id());
         Set<String> homes = new HashSet<>();
-        await("a client at home on each voter", () -> {
+        await("a client at home on each follower", () -> {
             try (DrivenClient another = new DrivenClient(newRunner())) {
                 another.connect(List.of(given)).expect("connected");
                 // The first calls may go to the node that answered first.
                 for (int i = 0; i < 20; i++) another.append(sold(seat)).expect("committed");
                 homes.add(nodeOfAnAppendBy(another));
             }
-            return homes.size() == cluster.nodes.nodes().size();
+            return cluster.nodes.followers().stream().allMatch(follower -> homes.contains(follower.id()));
         });
     }
 
