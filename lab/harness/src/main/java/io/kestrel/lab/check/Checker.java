@@ -2,6 +2,7 @@ package io.kestrel.lab.check;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,17 @@ public final class Checker {
     private Fact.@Nullable Began began;
     private volatile boolean logWasRead;
 
-    private Checker(Path folder) {
-        history = new History(folder);
+    private Checker(History history) {
+        this.history = history;
     }
 
     public static Verdict judge(Path historyFolder) throws IOException {
-        return new Checker(historyFolder).judge();
+        return new Checker(new History.Saved(historyFolder)).judge();
+    }
+
+    /** For a history that is small enough to keep in memory. */
+    public static Verdict judge(List<Fact> facts) throws IOException {
+        return new Checker(new History.Kept(facts)).judge();
     }
 
     private Verdict judge() throws IOException {

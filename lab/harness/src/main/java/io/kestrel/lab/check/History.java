@@ -1,4 +1,5 @@
 package io.kestrel.lab.check;
+import java.util.List;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
@@ -12,21 +13,35 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
-/** A saved run: a folder of gzipped files with one JSON {@link Fact} a line. It is streamed, never held in memory. */
+/** The facts of a run. */
+sealed interface History {@link Fact} a line. It is streamed, never held in memory. */
 record History(Path folder) {
-    static final String LOG_FILE = "log.jsonl.gz";
-    static final String CALLS_PREFIX = "calls-";
+    String LOG_FILE = "log.jsonl.gz";
+    String CALLS_PREFIX = "calls-";
     /** By default each thread keeps buffers of its own, and here each errand is a thread. */
-    static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+    ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
             .build());
 
-    void forEachLogged(Consumer<Fact.Logged> action) {
+void forEachLogged(Consumer<Fact.Logged> action);
+
+/** Everything but the log, perhaps on several threads at once. */
+void forEachFact(Consumer<Fact> action) throws IOException;
+
+record Kept(List<Fact> facts) implements History {
+@Override public void forEachLogged(Consumer<Fact.Logged> action) { for (Fact fact : facts) { if (fact instanceof Fact.Logged event) action.accept(event); } }
+
+@Override public void forEachFact(Consumer<Fact> action) { for (Fact fact : facts) { if (!(fact instanceof Fact.Logged)) action.accept(fact); } }
+}
+
+/** A folder of gzipped files with one JSON {@link Fact} a line. It is streamed, never held in memory. */
+record Saved(Path folder) implements History {
+@Override public void forEachLogged(Consumer<Fact.Logged> action) {
         read(folder.resolve(LOG_FILE), fact -> action.accept((Fact.Logged) fact));
     }
 
-    /** Everything but the log, on several threads at once. */
-    void forEachFact(Consumer<Fact> action) throws IOException {
+    
+@Override public void forEachFact(Consumer<Fact> action) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             files.filter(file -> file.getFileName().toString().startsWith(CALLS_PREFIX)).toList().parallelStream()
                     .forEach(file -> read(file, action));
@@ -41,4 +56,4 @@ record History(Path folder) {
             throw new UncheckedIOException("cannot read " + file, e);
         }
     }
-}
+}}

@@ -81,12 +81,12 @@ public final class Verdict {
             score.examples().add(evidence.get());
     }
 
-    void tally(String what, long count) {
+    public void tally(String what, long count) {
         tallies.computeIfAbsent(what, _ -> new LongAdder()).add(count);
     }
 
     /** The sum of the tallies whose names begin with {@code prefix}. */
-    long tallied(String prefix) {
+    public long tallied(String prefix) {
         return tallies.entrySet().stream()
                 .filter(tally -> tally.getKey().startsWith(prefix))
                 .mapToLong(tally -> tally.getValue().sum())

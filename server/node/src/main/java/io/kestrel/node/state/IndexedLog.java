@@ -98,7 +98,7 @@ public final class IndexedLog {
     }
 
     /** Ignores a view behind one shown before, as they are during a rebuild. */
-    void publish(IndexView newest) {
+    public void publish(IndexView newest) {
         ChainHead chain = newest.end().chain();
         if (chain.isBefore(head)) return;
         List<Waiter> reached = new ArrayList<>();
@@ -141,7 +141,7 @@ public final class IndexedLog {
         replacements.incrementAndGet();
     }
 
-    void withdrawForAudit() {
+    public void withdrawForAudit() {
         view = null;
         generation.incrementAndGet();
     }

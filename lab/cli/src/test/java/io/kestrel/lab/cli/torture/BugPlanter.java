@@ -43,7 +43,7 @@ public final class BugPlanter implements ClassFileTransformer {
 
     private final List<Bug.Change> changes;
 
-    private BugPlanter(List<Bug.Change> changes) {
+    BugPlanter(List<Bug.Change> changes) {
         this.changes = changes;
     }
 

@@ -25,22 +25,22 @@ import java.util.List;
 import java.util.Set;
 
 /** Translates from the store's model into the checker's. */
-final class Facts {
+public final class Facts {
     private Facts() {}
 
-    static Filter filter(Query query) {
+    public static Filter filter(Query query) {
         return new Filter(query.items().stream()
                 .map(item -> new Filter.Term(item.types(), item.tags()))
                 .toList());
     }
 
-    static List<Guard> guards(Condition condition) {
+    public static List<Guard> guards(Condition condition) {
         return condition.clauses().stream()
                 .map(clause -> new Guard(filter(clause.query()), clause.after().value(), clause.tolerate()))
                 .toList();
     }
 
-    static CapRule rule(Rule rule) {
+    public static CapRule rule(Rule rule) {
         return new CapRule(
                 rule.name(),
                 rule.tag(),
@@ -52,7 +52,7 @@ final class Facts {
     }
 
     /** @param answers all that it got. The checker finds a committed event's labels in the log, and a conflict needs none. */
-    static Fact.Member member(Append append, List<Answer> answers, boolean committedEarlier) {
+    public static Fact.Member member(Append append, List<Answer> answers, boolean committedEarlier) {
         long[] events = append.events().stream().mapToLong(Facts::digest).toArray();
         List<Cap> caps = append.limits().stream()
                 .map(limit -> new Cap(filter(limit.taken()), filter(limit.returned()), limit.atMost(), limit.sum()))
@@ -77,7 +77,7 @@ final class Facts {
                 append.extras().notAfter() instanceof Instant deadline ? deadline.toEpochMilli() : null);
     }
 
-    static Fact.Logged logged(StoredEvent stored) {
+    public static Fact.Logged logged(StoredEvent stored) {
         Event event = stored.event();
         return new Fact.Logged(
                 stored.position().value(),
@@ -111,7 +111,7 @@ final class Facts {
                 found.truncated());
     }
 
-    static Answer answer(AppendResult result) {
+    public static Answer answer(AppendResult result) {
         return switch (result) {
             case AppendResult.Committed done ->
                 new Answer.Committed(done.first().value(), done.last().value(), done.duplicate());
@@ -172,7 +172,7 @@ final class Facts {
     }
 
     /** Tags and metadata are summed, since their order means nothing. */
-    static long digest(Event event) {
+    public static long digest(Event event) {
         long unordered = 0;
         for (String tag : event.tags()) unordered += Digests.of(tag);
         for (var entry : event.metadata().entrySet())
