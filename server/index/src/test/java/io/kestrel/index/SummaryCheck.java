@@ -23,6 +23,11 @@ final class SummaryCheck {
         var recent = history.positionsByType(tag, after, whole.head());
         for (boolean mayRead : List.of(false, true)) {
             IndexView view = mayRead ? whole : whole.withoutFileReads();
+            if (isFilled(view.countByType(slice, 1, slice.length - 2, summary), mayRead, view, all)) {
+                assertThat(summary.size()).as(tag).isEqualTo(all.size());
+                for (int row = 0; row < summary.size(); row++)
+                    assertThat(all.get(summary.type(row))).as(tag).hasSize((int) summary.count(row));
+            }
             if (isFilled(view.summarizeAfter(after, slice, 1, slice.length - 2, summary), mayRead, view, all))
                 requireRows(summary, recent, false, tag);
             if (isFilled(view.summarizeLatest(after, slice, 1, slice.length - 2, summary), mayRead, view, all)) {

@@ -42,6 +42,9 @@ public interface IndexView {
     /** Fills {@code into} with the whole history of the tag with this name in UTF-8, as of exactly {@link #head()}. */
     TagSummary.Outcome summarize(byte[] tag, int offset, int length, TagSummary into);
 
+    /** Like {@link #summarize}, but without positions. Memory has room for five times as many of these. */
+    TagSummary.Outcome countByType(byte[] tag, int offset, int length, TagSummary into);
+
     /**
      * Like {@link #summarize}, but only with the types that have an event after a position, and without counts. It never needs
      * the disk if that position is at or beyond {@link #memoryStart()}.

@@ -13,6 +13,10 @@ public final class TermProbe {
     public long touched;
     /** Set by a look-up that may not read, if it stopped for want of a page that can be prefetched. */
     public @Nullable PageLoad missing;
+    /** Of the events through this position, the asker needs only counts and sums. */
+    public long onlyCountsThrough;
+    /** Whether the positions that were found only say through where the counts reach. None is beyond {@link #onlyCountsThrough}. */
+    public boolean lacksPositions;
 
     private final Varints.Reader reader = new Varints.Reader(NONE);
     private byte[] bytes = NONE;
@@ -39,7 +43,20 @@ public final class TermProbe {
         hash = Hashing.of(bytes, 0, length);
         found.clear();
         missing = null;
+        onlyCountsThrough = 0;
+        lacksPositions = false;
         return this;
+    }
+
+    public TermProbe forCountsThrough(long position) {
+        onlyCountsThrough = position;
+        return this;
+    }
+
+    /** Forgets what has been found. */
+    public void startAgain() {
+        found.clear();
+        lacksPositions = false;
     }
 
     /** The name is the first {@link #length} of them. */

@@ -139,6 +139,24 @@ public final class TypeCounts {
         }
     }
 
+    /** Like {@link #writeTo}, without positions. */
+    public void writeCountsTo(Varints.Writer out) {
+        for (int row = 0; row < size; row++) {
+            out.add((codes[row] << FLAG_BITS) | (sums.has(codes[row]) ? HAS_SUM : 0))
+                    .add(counts[row]);
+            if (sums.has(codes[row])) sums.write(codes[row], out);
+        }
+    }
+
+    /** Like {@link #addFrom}, for what {@link #writeCountsTo} wrote. Each type's last is taken to be at the position. */
+    public void addCountsFrom(Varints.Reader in, long position) {
+        while (in.hasNext()) {
+            int head = (int) in.next();
+            add(head >>> FLAG_BITS, in.next(), position);
+            if ((head & HAS_SUM) != 0) sums = sums.plus(head >>> FLAG_BITS, in);
+        }
+    }
+
     /** Of all that it says. */
     public long digest() {
         long digest = second + sums.digest();

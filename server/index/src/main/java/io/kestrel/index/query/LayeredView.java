@@ -85,6 +85,12 @@ public record LayeredView(
     }
 
     @Override
+    public Outcome countByType(byte[] tag, int offset, int length, TagSummary into) {
+        TermProbe probe = SummaryRows.probeOf(into, typeCodes, true).aimAtTag(tag, offset, length);
+        return fill(probe.forCountsThrough(head()), 0);
+    }
+
+    @Override
     public Outcome summarizeAfter(long after, byte[] tag, int offset, int length, TagSummary into) {
         return fill(SummaryRows.probeOf(into, typeCodes, false).aimAtTag(tag, offset, length), after);
     }

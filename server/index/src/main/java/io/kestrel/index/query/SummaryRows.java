@@ -46,6 +46,7 @@ final class SummaryRows implements TagSummary.Rows {
 
     @Override
     public long last(int row) {
+        check(probe.onlyCountsThrough == 0, "a summary of counts has no positions");
         return probe.found.last(row);
     }
 

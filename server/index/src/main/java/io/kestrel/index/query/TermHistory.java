@@ -109,9 +109,9 @@ final class TermHistory {
 
     /** The files' share, if the summary shows it. */
     private long summarizedBalance(TypeFilter plus, TypeFilter minus, long after, long through) {
-        TypeCounts summary = summary(through >= layers.flushedThrough());
-        if (summary == null) return NOT_SHOWN;
         boolean isFromOrigin = after <= question.summaries.originPosition();
+        TypeCounts summary = summary(through >= layers.flushedThrough(), isFromOrigin ? through : 0);
+        if (summary == null) return NOT_SHOWN;
         long balance = 0;
         for (int row = 0; row < summary.size(); row++) {
             int sign = (plus.accepts(summary.code(row)) ? 1 : 0) - (minus.accepts(summary.code(row)) ? 1 : 0);
@@ -124,11 +124,18 @@ final class TermHistory {
         return balance;
     }
 
-    /** @param isWorthARead whether it is likely to answer the question. If not, it is used only if memory has it. */
-    private @Nullable TypeCounts summary(boolean isWorthARead) {
+    /**
+     * @param isWorthARead whether it is likely to answer the question. If not, it is used only if memory has it.
+     * @param onlyCountsThrough see {@link TermProbe}
+     */
+    private @Nullable TypeCounts summary(boolean isWorthARead, long onlyCountsThrough) {
+        if (probe != null && probe.lacksPositions && probe.found.newest() > onlyCountsThrough) {
+            probe = null;
+            hasReadForSummary = false;
+        }
         boolean reads = isWorthARead && files.mayRead() && !hasReadForSummary;
         if (probe == null || (summarizedThrough == TagSummaries.UNKNOWN && reads)) {
-            probe = new TermProbe().aimAt(term.bytes, 0, term.bytes.length);
+            probe = new TermProbe().aimAt(term.bytes, 0, term.bytes.length).forCountsThrough(onlyCountsThrough);
             summarizedThrough = question.summaries.lookUp(probe, layers, reads);
             hasReadForSummary = reads;
         }
@@ -144,7 +151,7 @@ final class TermHistory {
         if (position <= layers.memoryStart()) {
             // A walk from the very start wants more than the last postings.
             boolean seeksNewest = backwards || position > question.summaries.originPosition() + 1;
-            if (tail == null && summary(seeksNewest && !cachesBlocks) instanceof TypeCounts summary) {
+            if (tail == null && summary(seeksNewest && !cachesBlocks, 0) instanceof TypeCounts summary) {
                 var known = new KnownPostings(summary, summarizedThrough, types);
                 if (position > known.after()) return known;
             }

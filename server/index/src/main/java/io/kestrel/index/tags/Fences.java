@@ -31,12 +31,7 @@ final class Fences {
 
     /** Those that {@link #encode} returned. */
     void addAll(byte[] fences) {
-        for (int piece = 0; piece < count(fences, 0); piece++) {
-            int row = TABLE_AT + piece * ROW_BYTES;
-            add(
-                    Arrays.copyOfRange(fences, intAt(fences, row), intAt(fences, row + ROW_BYTES)),
-                    offset(fences, 0, piece));
-        }
+        for (int piece = 0; piece < count(fences, 0); piece++) add(name(fences, piece), offset(fences, 0, piece));
     }
 
     boolean isEmpty() {
@@ -73,6 +68,11 @@ final class Fences {
     /** Where a piece begins, and so where the one before it ends. */
     static int offset(byte[] fences, int at, int piece) {
         return intAt(fences, at + TABLE_AT + piece * ROW_BYTES + Integer.BYTES);
+    }
+
+    static byte[] name(byte[] fences, int piece) {
+        int row = TABLE_AT + piece * ROW_BYTES;
+        return Arrays.copyOfRange(fences, intAt(fences, row), intAt(fences, row + ROW_BYTES));
     }
 
     static int checksumOfName(byte[] fences, int piece) {

@@ -2,37 +2,58 @@ package io.kestrel.index.tags;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.tags.Demand.Need;
+import io.kestrel.index.tags.Demand.Saving;
 import io.kestrel.index.tags.RunPartition.Part;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Chooses which parts of the runs are held in memory. What saves the most reads for each byte gets room first, and is loaded first:
- * the younger runs' filters and fences, the oldest run's fences, the blocks that the operator has asked for, the oldest run's
- * filters, and then blocks, youngest first.
+ * the younger runs' filters and fences, the oldest run's fences, the blocks that the operator has asked for, what the {@link Demand}
+ * calls for, the oldest run's filters, and then blocks, youngest first.
  */
 final class Residency {
     private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
+    private static final List<Part> STORED = List.of(Part.FENCES, Part.FILTER, Part.BLOCKS);
+    /** Loading takes minutes, so a need that has its room keeps it against any that would not save this much more. */
+    private static final int INCUMBENTS_LEAD = 2;
 
     /** A part that has room in memory, and is not there yet. */
-    record Load(Run run, RunPartition partition, Part part) {
+    record Load(Run run, int number, Part part) {
+        /** Returns by how many bytes it is larger than was planned. */
         int perform() throws IOException {
+            RunPartition partition = partition();
+            int planned = partition.bytes(part);
             if (partition.held(part) == null) partition.hold(part, run.read(partition, part));
-            return partition.bytes(part);
+            if (part == Part.COUNTS) run.relieveStandIns(number);
+            return partition.bytes(part) - planned;
+        }
+
+        RunPartition partition() {
+            return run.partitions().get(number);
         }
     }
 
-    private final long bytes;
+    final long bytes;
     private final long mostFilterBytes;
     private final List<byte[]> keptPrefixes;
+    private final Set<Need> incumbents = new HashSet<>();
+    private byte[] reportedPrefix = {};
     private boolean hasWarned;
 
     Residency(IndexOptions options, long bytes) {
@@ -51,7 +72,7 @@ final class Residency {
         Run run = Run.open(file);
         try {
             var plan = new Plan(bytes / 3);
-            for (Part part : Part.values()) plan.offer(run, part, all(run));
+            for (Part part : STORED) plan.offer(run, part, all(run));
             for (Load load : plan.loads) load.perform();
             return run;
         } catch (IOException e) {
@@ -62,29 +83,80 @@ final class Residency {
     }
 
     /** Lets go of what has no room any more, and returns what is to be loaded. For one thread at a time. */
-    Queue<Load> plan(List<Run> runs) {
+    Queue<Load> plan(List<Run> runs, List<Saving> savings) {
         var plan = new Plan(bytes);
         if (runs.isEmpty()) return plan.loads;
+        Run oldest = runs.getFirst();
         for (Run run : runs.subList(1, runs.size()).reversed()) {
             plan.offer(run, Part.FILTER, all(run));
             plan.offer(run, Part.FENCES, all(run));
         }
-        plan.offer(runs.getFirst(), Part.FENCES, all(runs.getFirst()));
+        plan.offer(oldest, Part.FENCES, all(oldest));
         long lacking = 0;
-        for (Run run : runs.reversed()) lacking += plan.offer(run, Part.BLOCKS, kept(run));
+        for (Run run : runs.reversed()) {
+            for (byte[] prefix : keptPrefixes) lacking += plan.offer(run, Part.BLOCKS, beginning(run, prefix));
+        }
         warnOnce(lacking);
 
-        long withheld = Math.max(0, plan.room - mostFilterBytes);
-        plan.room -= withheld;
-        plan.offer(runs.getFirst(), Part.FILTER, all(runs.getFirst()));
-        plan.room += withheld;
-
-        for (Run run : runs.reversed()) {
-            BitSet others = all(run);
-            others.andNot(kept(run));
-            plan.offer(run, Part.BLOCKS, others);
-        }
+        if (runs.stream().mapToLong(run -> run.bytes).sum() > bytes) meet(savings, runs, plan);
+        offerOldFilters(oldest, all(oldest), plan);
+        for (Run run : runs.reversed()) plan.offer(run, Part.BLOCKS, all(run));
+        runs.forEach(plan::dropTheRest);
         return plan.loads;
+    }
+
+    private void meet(List<Saving> savings, List<Run> runs, Plan plan) {
+        Map<Need, Double> worth = new HashMap<>();
+        for (Saving saving : savings) {
+            Need need = saving.need();
+            int lead = incumbents.contains(need) ? INCUMBENTS_LEAD : 1;
+            worth.put(need, lead * saving.reads() / Math.max(1, bytesFor(need, runs)));
+        }
+        incumbents.clear();
+        for (Need need : savings.stream()
+                .map(Saving::need)
+                .sorted(Comparator.<Need>comparingDouble(worth::get).reversed())
+                .toList()) {
+            long room = plan.room;
+            if (need.part == Part.COUNTS) offerCounts(need.prefix, runs, plan);
+            else offerOldFilters(runs.getFirst(), beginning(runs.getFirst(), need.prefix), plan);
+            if (room - plan.room > plan.room || room - plan.room >= bytesFor(need, runs) / 2) incumbents.add(need);
+        }
+    }
+
+    private static long bytesFor(Need need, List<Run> runs) {
+        long bytes = 0;
+        for (Run run : need.part == Part.COUNTS ? runs : runs.subList(0, 1))
+            bytes += beginning(run, need.prefix).stream()
+                    .mapToLong(number -> run.partitions().get(number).bytes(need.part))
+                    .sum();
+        return bytes;
+    }
+
+    private void offerCounts(byte[] prefix, List<Run> runs, Plan plan) {
+        boolean isFirst = incumbents.isEmpty();
+        long lacking = 0;
+        for (Run run : runs.reversed()) {
+            BitSet wanted = beginning(run, prefix);
+            wanted.andNot(plan.granted(run, Part.BLOCKS));
+            lacking += plan.offer(run, Part.COUNTS, wanted);
+        }
+        if (lacking == 0 || !isFirst || Arrays.equals(prefix, reportedPrefix)) return;
+        reportedPrefix = prefix;
+        LOG.info(
+                "The counts of tags that begin with '{}' would need about {} MiB more of --index-memory-mib. Those are read from the disk.",
+                new String(prefix, 1, prefix.length - 1, StandardCharsets.UTF_8),
+                Math.ceilDiv(lacking, 1 << 20));
+    }
+
+    /** Packed counts rule a name out too, and exactly. */
+    private void offerOldFilters(Run oldest, BitSet wanted, Plan plan) {
+        wanted.andNot(plan.granted(oldest, Part.COUNTS));
+        long withheld = Math.max(0, plan.room - (mostFilterBytes - plan.oldFilterBytes));
+        long room = plan.room -= withheld;
+        plan.offer(oldest, Part.FILTER, wanted);
+        plan.oldFilterBytes += room - plan.room;
+        plan.room += withheld;
     }
 
     private void warnOnce(long lackingBytes) {
@@ -101,40 +173,61 @@ final class Residency {
         return all;
     }
 
-    private BitSet kept(Run run) {
-        var kept = new BitSet();
-        if (run.partitions().isEmpty()) return kept;
-        for (byte[] prefix : keptPrefixes) {
-            // No byte of UTF-8 is this large.
-            byte[] beyond = Arrays.copyOf(prefix, prefix.length + 1);
-            beyond[prefix.length] = (byte) 0xFF;
-            kept.set(run.partitionFor(prefix, prefix.length), run.partitionFor(beyond, beyond.length) + 1);
-        }
-        return kept;
+    private static BitSet beginning(Run run, byte[] prefix) {
+        var partitions = new BitSet();
+        if (run.partitions().isEmpty()) return partitions;
+        // No byte of UTF-8 is this large.
+        byte[] beyond = Arrays.copyOf(prefix, prefix.length + 1);
+        beyond[prefix.length] = (byte) 0xFF;
+        partitions.set(run.partitionFor(prefix, prefix.length), run.partitionFor(beyond, beyond.length) + 1);
+        return partitions;
     }
 
     private static final class Plan {
+        private record PartOf(Run run, Part part) {}
+
         final Queue<Load> loads = new ArrayDeque<>();
+        private final Map<PartOf, BitSet> granted = new HashMap<>();
         long room;
+        long oldFilterBytes;
 
         Plan(long room) {
             this.room = room;
         }
 
+        BitSet granted(Run run, Part part) {
+            return granted.computeIfAbsent(new PartOf(run, part), _ -> new BitSet());
+        }
+
         /** Returns how many bytes had no room. */
         long offer(Run run, Part part, BitSet partitions) {
+            BitSet given = granted(run, part);
             long lacking = 0;
             for (int i = partitions.nextSetBit(0); i >= 0; i = partitions.nextSetBit(i + 1)) {
                 RunPartition partition = run.partitions().get(i);
-                if (partition.bytes(part) > room) {
-                    partition.hold(part, null);
+                if (given.get(i)) continue;
+                if (lacking > 0 || partition.bytes(part) > room) {
                     lacking += partition.bytes(part);
                     continue;
                 }
+                given.set(i);
                 room -= partition.bytes(part);
-                if (partition.held(part) == null) loads.add(new Load(run, partition, part));
+                if (partition.held(part) == null) loads.add(new Load(run, i, part));
             }
             return lacking;
+        }
+
+        /** A new run's blocks answer until its counts have been packed. */
+        void dropTheRest(Run run) {
+            BitSet packed = granted(run, Part.COUNTS);
+            for (Part part : Part.values()) {
+                BitSet given = granted(run, part);
+                for (int i = given.nextClearBit(0); i < run.partitions().size(); i = given.nextClearBit(i + 1)) {
+                    RunPartition partition = run.partitions().get(i);
+                    boolean isAwaited = packed.get(i) && partition.held(Part.COUNTS) == null;
+                    if (part != Part.BLOCKS || !isAwaited) partition.hold(part, null);
+                }
+            }
         }
     }
 }

@@ -29,6 +29,7 @@ final class Run {
     private final long salt;
     private final @Nullable NonBlockingFile prefetcher;
     private volatile FileChannel channel;
+    private volatile List<Run> standIns = List.of();
     private int holders = 1;
 
     private Run(Path file, FileChannel channel) throws IOException {
@@ -104,10 +105,46 @@ final class Run {
 
     /** Reads it from the file, and checks it. */
     byte[] read(RunPartition partition, Part part) throws IOException {
+        if (part == Part.COUNTS) return pack(partition);
         byte[] target = new byte[partition.bytes(part)];
         return part == Part.BLOCKS
                 ? readBlocks(partition, read(partition, Part.FENCES), target)
                 : readSection(target, partition.offset(part));
+    }
+
+    /** Twice, since a bit that flips meanwhile would get a right checksum. */
+    private byte[] pack(RunPartition partition) throws IOException {
+        byte[] packed = CountPacker.pack(new RunReader(this, List.of(partition), false));
+        if (!Arrays.equals(packed, CountPacker.pack(new RunReader(this, List.of(partition), false))))
+            throw Parity.flipped();
+        return packed;
+    }
+
+    /** The runs that it was merged from. Their packed counts answer in its place, until it has its own. */
+    List<Run> standIns() {
+        return standIns;
+    }
+
+    void takeOverFrom(List<Run> inputs) {
+        standIns = List.copyOf(inputs);
+    }
+
+    /** Frees what they hold from this partition's names up to the next one's, so that a merge does not need its memory twice. */
+    void relieveStandIns(int partition) {
+        byte[] from = Fences.name(footer.fences(), partition);
+        byte[] next = partition + 1 < partitions().size() ? Fences.name(footer.fences(), partition + 1) : null;
+        for (Run input : standIns) {
+            if (input.partitions().isEmpty()) continue;
+            int end = next == null ? input.partitions().size() : input.partitionFor(next, next.length);
+            input.partitions()
+                    .subList(input.partitionFor(from, from.length), end)
+                    .forEach(RunPartition::dropAll);
+        }
+    }
+
+    void dismissStandIns() {
+        for (Run input : standIns) input.partitions().forEach(RunPartition::dropAll);
+        standIns = List.of();
     }
 
     byte[] readBlocks(RunPartition partition, byte[] fences, byte[] target) throws IOException {
@@ -159,10 +196,16 @@ final class Run {
         holders++;
     }
 
-    /** For the chain's {@link #release}. An audit may keep it for days, while its successor takes its share of the memory. */
-    void retire() {
+    /**
+     * For the chain's {@link #release}. An audit may keep it for days, while its successor takes its share of the memory.
+     *
+     * @param standsIn whether its packed counts stay, until its successor lets go of them
+     */
+    void retire(boolean standsIn) {
+        dismissStandIns();
         for (RunPartition partition : partitions()) {
-            for (Part part : Part.values()) partition.hold(part, null);
+            if (standsIn && partition.held(Part.COUNTS) != null) partition.hold(Part.BLOCKS, null);
+            else partition.dropAll();
         }
         release();
     }

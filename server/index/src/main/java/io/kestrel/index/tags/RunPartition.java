@@ -3,15 +3,19 @@ package io.kestrel.index.tags;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Up to 256 KiB of a run's blocks, then their {@link Fences}, then their {@link PartitionFilter}. Each of the three may be held in memory. */
+/** Up to 256 KiB of a run's blocks, then their {@link Fences}, then their {@link PartitionFilter}. Each of the three may be held in memory, and so may {@link PackedCounts} of the blocks. */
 final class RunPartition {
     static final int USUAL_BLOCK_BYTES = 64 * Sections.PAGE_BYTES;
 
     enum Part {
         FENCES,
         FILTER,
-        BLOCKS
+        BLOCKS,
+        COUNTS
     }
+
+    /** Until they have been packed once, the counts are planned at this share of the blocks. */
+    private static final int BLOCK_BYTES_PER_PACKED = 4;
 
     private final long offset;
     private final int blockBytes;
@@ -21,6 +25,8 @@ final class RunPartition {
     private volatile byte @Nullable [] blocks;
     private volatile byte @Nullable [] fences;
     private volatile byte @Nullable [] filter;
+    private volatile byte @Nullable [] counts;
+    private volatile int countBytes;
 
     private volatile BitSet filterParities = new BitSet(0);
 
@@ -29,11 +35,12 @@ final class RunPartition {
         this.blockBytes = blockBytes;
         this.fenceBytes = fenceBytes;
         this.filterBytes = filterBytes;
+        this.countBytes = blockBytes / BLOCK_BYTES_PER_PACKED;
     }
 
     long offset(Part part) {
         return switch (part) {
-            case BLOCKS -> offset;
+            case BLOCKS, COUNTS -> offset;
             case FENCES -> offset + blockBytes;
             case FILTER -> offset + blockBytes + fenceBytes;
         };
@@ -44,6 +51,7 @@ final class RunPartition {
             case BLOCKS -> blockBytes;
             case FENCES -> fenceBytes;
             case FILTER -> filterBytes;
+            case COUNTS -> countBytes;
         };
     }
 
@@ -53,12 +61,17 @@ final class RunPartition {
             case BLOCKS -> blocks;
             case FENCES -> fences;
             case FILTER -> filter;
+            case COUNTS -> counts;
         };
     }
 
     /** False only if its filter is in memory, and rules the name out. */
     boolean mayHold(long hash) {
         return !(filter instanceof byte[] held) || PartitionFilter.mayHold(held, filterParities, hash);
+    }
+
+    void dropAll() {
+        for (Part part : Part.values()) hold(part, null);
     }
 
     void hold(Part part, byte @Nullable [] bytes) {
@@ -68,6 +81,10 @@ final class RunPartition {
             case FILTER -> {
                 if (bytes != null) filterParities = PartitionFilter.paritiesOf(bytes);
                 filter = bytes;
+            }
+            case COUNTS -> {
+                if (bytes != null) countBytes = bytes.length;
+                counts = bytes;
             }
         }
     }

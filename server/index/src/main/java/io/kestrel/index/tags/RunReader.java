@@ -6,10 +6,12 @@ import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.tags.RunPartition.Part;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 
 /** Reads all entries of a {@link Run} from its file, and checks the checksums on the way. */
 final class RunReader implements Summaries {
     private final Run run;
+    private final List<RunPartition> partitions;
     private final boolean audits;
     private byte[] blocks = {};
     private byte[] fences = {};
@@ -24,7 +26,13 @@ final class RunReader implements Summaries {
 
     /** @param audits whether it also checks that a look-up would come to each entry, and that what memory holds is what the file does */
     RunReader(Run run, boolean audits) {
+        this(run, run.partitions(), audits);
+    }
+
+    /** An audit takes all partitions. */
+    RunReader(Run run, List<RunPartition> partitions, boolean audits) {
         this.run = run;
+        this.partitions = partitions;
         this.audits = audits;
     }
 
@@ -49,8 +57,8 @@ final class RunReader implements Summaries {
 
     private boolean nextBlock() throws IOException {
         if (partition >= 0 && block + 1 < Fences.count(fences, 0)) block++;
-        else if (partition + 1 == run.partitions().size()) return false;
-        else load(run.partitions().get(++partition));
+        else if (partition + 1 == partitions.size()) return false;
+        else load(partitions.get(++partition));
         int at = Fences.offset(fences, 0, block);
         if (audits && !SummaryBlock.hasSoundRestarts(blocks, at)) throw outOfReach();
         entries.over(blocks, at + SummaryBlock.ENTRIES_AT, SummaryBlock.entriesEnd(blocks, at));
@@ -67,6 +75,8 @@ final class RunReader implements Summaries {
         requireSameInMemory(next, Part.FENCES, fences);
         requireSameInMemory(next, Part.FILTER, filter);
         requireSameInMemory(next, Part.BLOCKS, blocks);
+        if (next.held(Part.COUNTS) != null)
+            requireSameInMemory(next, Part.COUNTS, CountPacker.pack(new RunReader(run, List.of(next), false)));
     }
 
     private void requireSameInMemory(RunPartition of, Part part, byte[] stored) {

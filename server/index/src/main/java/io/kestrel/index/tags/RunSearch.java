@@ -5,6 +5,7 @@ import static io.kestrel.index.tags.Sections.PAGE_BYTES;
 
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.rocks.IndexStore;
+import io.kestrel.index.tags.Demand.Met;
 import io.kestrel.index.tags.RunPartition.Part;
 import io.kestrel.log.io.PageLoad;
 import java.io.IOException;
@@ -14,16 +15,27 @@ import java.util.function.ObjLongConsumer;
 
 /** Looks a name up in runs: in what they hold in memory, then in the cache of pages, and then on the disk. What fails its checksum in memory is not there. */
 final class RunSearch {
+    /** As {@link TermProbe#onlyCountsThrough}. No request waits for such a look-up, so it makes no demand. */
+    static final long FOR_A_FLUSH = Long.MAX_VALUE;
+
+    // What the search of a block yields, beside MISS.
+    private static final long ABSENT = 0;
+    private static final long FOUND = 1;
+    /** Added to either. */
+    private static final long HAS_READ = 2;
+
     private static final ThreadLocal<byte[]> PAGE = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
     private static final RunPageCache.Search SEARCH_BLOCK = RunSearch::searchBlock;
 
     private final IndexStore database;
     private final ObjLongConsumer<TermProbe> onLoaded;
+    private final Demand demand;
     private final RunPageCache cache;
     private final LongAdder reads = new LongAdder();
 
     /** @param onLoaded gets each summary that a {@link PageLoad} has completed, and the position at which its runs end */
-    RunSearch(IndexStore database, long cacheBytes, ObjLongConsumer<TermProbe> onLoaded) {
+    RunSearch(IndexStore database, long cacheBytes, Demand demand, ObjLongConsumer<TermProbe> onLoaded) {
+        this.demand = demand;
         this.onLoaded = onLoaded;
         this.database = database;
         this.cache = new RunPageCache(cacheBytes);
@@ -39,22 +51,78 @@ final class RunSearch {
         byte[] places = placesIn(runs, probe, hash);
         probe.missing = null;
         int unread = 0;
-        for (int i = 0; i < runs.size(); i++) {
+        Met met = Met.BY_THE_PART;
+        for (int i = 0; i < runs.size() && unread < 2; i++) {
             Run run = runs.get(i);
             if (run.partitions().isEmpty()) continue;
             RunPartition partition = run.partitions().get(Sections.intAt(places, i * Integer.BYTES));
-            if (!partition.mayHold(hash)) continue;
-            if (!search(run, partition, probe, mayRead) && ++unread > 1) return false;
+            if (!partition.mayHold(hash)) {
+                if (i == 0) record(probe, Part.FILTER, Met.BY_THE_PART);
+                continue;
+            }
+            if (partition.held(Part.BLOCKS) == null && searchCounts(run, partition, hash, probe)) continue;
+            long searched = search(run, partition, probe, mayRead);
+            if (searched == MISS) unread++;
+            else if (i == 0) recordIfInVain(partition, probe, searched);
+            if (searched == MISS || searched >= HAS_READ) met = Met.BY_THE_DISK;
+            else if (met == Met.BY_THE_PART && partition.held(Part.BLOCKS) == null) met = Met.BY_A_CACHED_PAGE;
         }
+        if (probe.onlyCountsThrough > 0) record(probe, Part.COUNTS, met);
         if (unread == 1 && probe.missing instanceof Load load && load.isBlock)
             probe.missing = new LastLoad(
-                    load, copyOf(probe), runs.getLast().span().through().position());
+                    load, copyOf(probe), runs.getLast().span().through().position(), load.run.equals(runs.getFirst()));
         return unread == 0;
+    }
+
+    private void record(TermProbe probe, Part part, Met met) {
+        if (probe.onlyCountsThrough != FOR_A_FLUSH) demand.record(probe, part, met);
+    }
+
+    /** For a search of the oldest run, which its filter would have spared. */
+    private void recordIfInVain(RunPartition partition, TermProbe probe, long searched) {
+        if ((searched & FOUND) == 0 && partition.held(Part.FILTER) == null)
+            record(probe, Part.FILTER, searched >= HAS_READ ? Met.BY_THE_DISK : Met.BY_A_CACHED_PAGE);
+    }
+
+    /** Returns whether packed counts have said all that the probe needs of this run. If not, it is as it was. */
+    private static boolean searchCounts(Run run, RunPartition partition, long hash, TermProbe probe) {
+        long through = run.span().through().position();
+        if (partition.held(Part.COUNTS) == null && run.standIns().isEmpty()) return false;
+        boolean suffice = through <= probe.onlyCountsThrough;
+        if (suffice && searchPacked(partition, probe, through)) return true;
+
+        // It may yet be of use to know that the run lacks the name.
+        TermProbe part = new TermProbe().aimAt(probe.name(), 0, probe.length());
+        if (!searchPacked(partition, part, through) && !searchStandIns(run.standIns(), hash, part, through))
+            return false;
+        if (!suffice) return !part.lacksPositions;
+        probe.found.add(part.found);
+        probe.lacksPositions |= part.lacksPositions;
+        return true;
+    }
+
+    private static boolean searchStandIns(List<Run> inputs, long hash, TermProbe probe, long through) {
+        for (Run input : inputs) {
+            if (input.partitions().isEmpty()) continue;
+            RunPartition partition = input.partitions().get(input.partitionFor(probe.name(), probe.length()));
+            if (partition.mayHold(hash) && !searchPacked(partition, probe, through)) return false;
+        }
+        return !inputs.isEmpty();
+    }
+
+    private static boolean searchPacked(RunPartition partition, TermProbe probe, long through) {
+        if (!(partition.held(Part.COUNTS) instanceof byte[] packed)) return false;
+        PackedCounts.Outcome outcome = PackedCounts.search(packed, probe, through);
+        if (outcome == PackedCounts.Outcome.FOUND) probe.lacksPositions = true;
+        // The next plan packs them again.
+        if (outcome == PackedCounts.Outcome.DAMAGED) partition.hold(Part.COUNTS, null);
+        return outcome != PackedCounts.Outcome.DAMAGED;
     }
 
     private static TermProbe copyOf(TermProbe probe) {
         TermProbe copy = new TermProbe().aimAt(probe.name(), 0, probe.length());
         copy.found.add(probe.found);
+        copy.lacksPositions = probe.lacksPositions;
         return copy;
     }
 
@@ -72,7 +140,7 @@ final class RunSearch {
         return places;
     }
 
-    private boolean search(Run run, RunPartition partition, TermProbe probe, boolean mayRead) throws IOException {
+    private long search(Run run, RunPartition partition, TermProbe probe, boolean mayRead) throws IOException {
         long block = (partition.held(Part.FENCES) instanceof byte[] fences
                         && run.isSound(fences, 0, fences.length, partition.offset(Part.FENCES)))
                 ? findBlock(fences, 0, probe)
@@ -83,13 +151,12 @@ final class RunSearch {
                         RunSearch::findBlock,
                         probe,
                         mayRead);
-        if (block == MISS) return false;
+        if (block == MISS) return MISS;
         int at = (int) (block >>> Integer.SIZE);
-        long searched = (partition.held(Part.BLOCKS) instanceof byte[] blocks
+        return (partition.held(Part.BLOCKS) instanceof byte[] blocks
                         && run.isSound(blocks, at, (int) block, partition.offset(Part.BLOCKS) + at))
                 ? searchBlock(blocks, at, probe)
                 : searchSection(run, partition.offset(Part.BLOCKS) + at, (int) block, SEARCH_BLOCK, probe, mayRead);
-        return searched != MISS;
     }
 
     /** Returns the block's offset in its partition, above its length. */
@@ -100,8 +167,7 @@ final class RunSearch {
     }
 
     private static long searchBlock(byte[] block, int at, TermProbe probe) {
-        SummaryBlock.search(block, at, probe);
-        return 0;
+        return SummaryBlock.search(block, at, probe) ? FOUND : ABSENT;
     }
 
     private long searchSection(
@@ -109,9 +175,9 @@ final class RunSearch {
             throws IOException {
         long found = cache.search(run, offset, length, search, probe);
         if (found != MISS) return found;
-        if (mayRead) return search.in(read(run, offset, length, false), 0, probe);
-        if (length <= PAGE_BYTES && run.canPrefetch())
-            probe.missing = new Load(this, run, offset, length, search.equals(SEARCH_BLOCK));
+        boolean isBlock = search.equals(SEARCH_BLOCK);
+        if (mayRead) return search.in(read(run, offset, length, false), 0, probe) + (isBlock ? HAS_READ : 0);
+        if (length <= PAGE_BYTES && run.canPrefetch()) probe.missing = new Load(this, run, offset, length, isBlock);
         return MISS;
     }
 
@@ -147,7 +213,7 @@ final class RunSearch {
     }
 
     /** Of the one block that a summary lacks. It spares the look-up a second search of the other runs, whose sum is in {@code others}. */
-    private record LastLoad(Load block, TermProbe others, long through) implements PageLoad {
+    private record LastLoad(Load block, TermProbe others, long through, boolean isOfOldest) implements PageLoad {
         @Override
         public void start() {
             block.start();
@@ -156,7 +222,11 @@ final class RunSearch {
         @Override
         public void finish() throws IOException {
             TermProbe whole = copyOf(others);
-            searchBlock(block.search.read(block.run, block.offset, block.length, false), 0, whole);
+            long searched = searchBlock(block.search.read(block.run, block.offset, block.length, false), 0, whole);
+            if (isOfOldest) {
+                int partition = block.run.partitionFor(whole.name(), whole.length());
+                block.search.recordIfInVain(block.run.partitions().get(partition), whole, searched + HAS_READ);
+            }
             block.search.onLoaded.accept(whole, through);
         }
     }

@@ -3,6 +3,7 @@ package io.kestrel.index.tags;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.rocks.CheckedFiles;
+import io.kestrel.index.tags.RunPartition.Part;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,10 @@ final class RunUpkeep {
     private static final int ENTRIES_PER_STEP = 8192;
     private static final int ENTRIES_READ_BACK_PER_STEP = 8 * ENTRIES_PER_STEP;
     private static final int LOADED_BYTES_PER_STEP = 1 << 20;
+    /** Once packed counts have outgrown their plan by this share of the memory, it plans again. */
+    private static final int PLANS_PER_MEMORY = 64;
+
+    private static final int MANY_RUNS = 16;
     /** A run of this size is written however full the disk is. */
     private static final long SMALL_RUN_BYTES = 1 << 20;
 
@@ -57,12 +62,20 @@ final class RunUpkeep {
 
     private final TagDirectory directory;
     private final Residency residency;
+    private final Demand demand;
     private final IndexFiles files;
     /** The one with the youngest runs is first. */
     private final Deque<Job> jobs = new ArrayDeque<>();
 
     private Queue<Residency.Load> loads = new ArrayDeque<>();
     private @Nullable Chain planned;
+    private int plannedDemand;
+    /** Whether counts have been packed since the plan, which could only guess their size. */
+    private boolean hasPacked;
+
+    private long unplannedBytes;
+    private boolean loadedLast;
+    private volatile boolean isWarm;
     private @Nullable FileStore disk;
 
     /** The free space that a build waits for, after one was given up. Otherwise 0. */
@@ -70,10 +83,12 @@ final class RunUpkeep {
 
     private boolean closed;
 
-    RunUpkeep(TagDirectory directory, Residency residency, IndexFiles files) {
+    RunUpkeep(TagDirectory directory, Residency residency, Demand demand, IndexFiles files) {
         this.directory = directory;
         this.residency = residency;
+        this.demand = demand;
         this.files = files;
+        this.isWarm = demand.savings().isEmpty();
     }
 
     /** @throws UncheckedIOException if a file cannot be read or written. A later step tries that job again. */
@@ -81,7 +96,9 @@ final class RunUpkeep {
         if (closed) return Work.NONE;
         try {
             plan();
-            if (!loads.isEmpty()) return load();
+            if (loads.isEmpty()) onLoaded();
+            loadedLast = !loads.isEmpty() && !(loadedLast && isMergeUrgent());
+            if (loadedLast) return load();
             return jobs.peek() instanceof Job job ? advance(job) : Work.NONE;
         } catch (DamagedRunException damage) {
             directory.onDamage(damage);
@@ -92,12 +109,34 @@ final class RunUpkeep {
         }
     }
 
+    /** False after a start, until what was in demand before it is in memory again. */
+    boolean isWarm() {
+        return isWarm;
+    }
+
+    private void onLoaded() {
+        isWarm = true;
+        if (planned != null) planned.runs().forEach(Run::dismissStandIns);
+        demand.saveIfChanged();
+    }
+
+    /** Packing may take minutes, in which flushes go on. */
+    private boolean isMergeUrgent() {
+        return !jobs.isEmpty() && directory.chain().runs().size() > MANY_RUNS;
+    }
+
     @SuppressWarnings("ReferenceEquality")
     private void plan() throws IOException {
         Chain chain = directory.chain();
-        if (chain == planned && !isBuildDue(chain)) return;
+        boolean isOutdated = plannedDemand != demand.version()
+                || unplannedBytes > residency.bytes / PLANS_PER_MEMORY
+                || (hasPacked && loads.isEmpty());
+        if (chain == planned && !isOutdated && !isBuildDue(chain)) return;
         planned = chain;
-        loads = residency.plan(chain.runs());
+        plannedDemand = demand.version();
+        hasPacked = false;
+        unplannedBytes = 0;
+        loads = residency.plan(chain.runs(), demand.savings());
         while (jobs.peek() instanceof Job job && !job.fits(chain)) {
             try (Job unfit = jobs.pop()) {
                 unfit.writer.dropPlace();
@@ -148,7 +187,13 @@ final class RunUpkeep {
 
     private Work load() throws IOException {
         int bytes = 0;
-        while (bytes < LOADED_BYTES_PER_STEP && loads.poll() instanceof Residency.Load load) bytes += load.perform();
+        while (bytes < LOADED_BYTES_PER_STEP && loads.poll() instanceof Residency.Load load) {
+            unplannedBytes += load.perform();
+            hasPacked |= load.part() == Part.COUNTS;
+            bytes += load.part() == Part.COUNTS
+                    ? LOADED_BYTES_PER_STEP
+                    : load.partition().bytes(load.part());
+        }
         return Work.LOADING;
     }
 

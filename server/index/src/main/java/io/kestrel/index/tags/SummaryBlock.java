@@ -91,8 +91,8 @@ final class SummaryBlock {
         return at + intAt(block, at + CHECKSUM_BYTES);
     }
 
-    /** Adds the name's summary to what the probe has found, if the block has one. */
-    static void search(byte[] block, int at, TermProbe probe) {
+    /** Adds the name's summary to what the probe has found, and returns whether the block has one. */
+    static boolean search(byte[] block, int at, TermProbe probe) {
         Varints.Reader in = entriesAround(block, at, probe);
         byte[] name = probe.name();
         // Every entry so far is less than the name, and the last has this much in common with it.
@@ -104,16 +104,17 @@ final class SummaryBlock {
             int ownAt = in.position();
             in.skip(own + summaryBytes);
             if (shared > matched) continue;
-            if (shared < matched) return;
+            if (shared < matched) return false;
             int same = Arrays.mismatch(block, ownAt, ownAt + own, name, matched, probe.length());
             if (same < 0) {
                 probe.found.addFrom(probe.read(block, ownAt + own, ownAt + own + summaryBytes));
-                return;
+                return true;
             }
             matched += same;
             if (matched == probe.length()
-                    || (same < own && Byte.compareUnsigned(block[ownAt + same], name[matched]) > 0)) return;
+                    || (same < own && Byte.compareUnsigned(block[ownAt + same], name[matched]) > 0)) return false;
         }
+        return false;
     }
 
     /** The entries from the last restart that is not beyond the name, up to the next. */

@@ -20,6 +20,9 @@ final class SummaryCache {
     /** A hash, and a parity that no single flip passes. A summary that fails them is not there. */
     private static final int CHECKSUM_BYTES = 2;
 
+    /** In a value's first byte. */
+    private static final int WITHOUT_POSITIONS = 1;
+
     private static final ThreadLocal<Varints.Writer> ENCODED = ThreadLocal.withInitial(Varints.Writer::new);
 
     private final BucketCache buckets;
@@ -35,13 +38,17 @@ final class SummaryCache {
     /** Fills the probe's summary, which then reaches at least to the last flush that the caller had heard of. */
     boolean get(TermProbe probe) {
         int length = buckets.get(probe);
-        if (length < CHECKSUM_BYTES) return false;
+        if (length <= CHECKSUM_BYTES) return false;
         byte[] value = probe.scratch(length);
         int end = length - CHECKSUM_BYTES;
         long checksum = ContentDigest.ofBytes(value, 0, end);
         if (value[end] != (byte) checksum || value[end + 1] != parityOf(value, end)) return false;
-        probe.found.addFrom(probe.read(value, 0, end));
-        return true;
+        Varints.Reader in = probe.read(value, 0, end);
+        probe.lacksPositions = in.next() == WITHOUT_POSITIONS;
+        probe.found.addFrom(in);
+        if (!probe.lacksPositions || probe.found.newest() <= probe.onlyCountsThrough) return true;
+        probe.startAgain();
+        return false;
     }
 
     private static byte parityOf(byte[] value, int length) {
@@ -56,7 +63,7 @@ final class SummaryCache {
 
     /** Takes the probe's summary, unless a later flush may have passed it by. */
     void offer(TermProbe probe, long completeThrough) {
-        Varints.Writer value = ENCODED.get().clear();
+        Varints.Writer value = ENCODED.get().clear().add(probe.lacksPositions ? WITHOUT_POSITIONS : 0);
         probe.found.writeTo(value);
         int end = value.size();
         byte[] checksum = {(byte) ContentDigest.ofBytes(value.bytes(), 0, end), parityOf(value.bytes(), end)};
@@ -77,7 +84,8 @@ final class SummaryCache {
             int count = Math.min(GROUP, terms.size() - first);
             pace.step(count);
             for (int i = 0; i < count; i++)
-                group[i].aimAt(terms.bytes(), terms.start(first + i), terms.length(first + i));
+                group[i].aimAt(terms.bytes(), terms.start(first + i), terms.length(first + i))
+                        .forCountsThrough(Long.MAX_VALUE);
             for (int i = 0; i < count; i++) numbers[i] = first + i;
             long sum = memtable.touchTerms(numbers, 0, count);
             for (int i = 0; i < count; i++) sum += buckets.touchBucket(group[i].hash());

@@ -68,11 +68,12 @@ final class TagDirectory {
     /** Puts a run in place of those that it was merged from, or in front. It is deleted if damage has emptied the chain since. */
     void replace(List<Run> inputs, Run output) throws IOException {
         Chain changed;
+        output.takeOverFrom(inputs);
         synchronized (this) {
             changed = chain.replacing(inputs, output);
             if (changed != null) chain = changed;
         }
-        delete(changed == null ? List.of(output) : inputs);
+        delete(changed == null ? List.of(output) : inputs, changed != null);
     }
 
     /** The chain, whose runs the caller must release. */
@@ -86,7 +87,7 @@ final class TagDirectory {
         if (isOrigin(chain.start())) return;
         List<Run> dropped = chain.runs();
         chain = new Chain(List.of(), chain.end());
-        delete(dropped);
+        delete(dropped, false);
     }
 
     void onDamage(DamagedRunException damage) {
@@ -101,7 +102,7 @@ final class TagDirectory {
             try {
                 folder.setAside(damage.file);
             } finally {
-                delete(dropped);
+                delete(dropped, false);
             }
         } catch (IOException e) {
             LOG.warn("Cannot remove the tag summaries in {}: {}", path(), e.toString());
@@ -121,8 +122,8 @@ final class TagDirectory {
     }
 
     /** The youngest goes first, so that a crash leaves no end of a chain whose start is gone. */
-    private static void delete(List<Run> runs) throws IOException {
-        runs.forEach(Run::retire);
+    private static void delete(List<Run> runs, boolean standIn) throws IOException {
+        runs.forEach(run -> run.retire(standIn));
         for (Run run : runs.reversed()) Disk.deleteTree(run.file);
     }
 

@@ -64,7 +64,8 @@ public final class TagSummaries implements DerivedStructure {
         long pageCacheBytes = options.tagDirectoryBytes() / 4;
         this.files = files;
         this.cache = new SummaryCache(options.summaryCacheBytes(), flushed.through());
-        this.search = new RunSearch(database, pageCacheBytes, cache::offer);
+        var demand = new Demand(database.folder());
+        this.search = new RunSearch(database, pageCacheBytes, demand, cache::offer);
         this.residency = new Residency(options, options.tagDirectoryBytes() - pageCacheBytes);
         try {
             this.directory = new TagDirectory(
@@ -72,7 +73,7 @@ public final class TagSummaries implements DerivedStructure {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        this.upkeep = new RunUpkeep(directory, residency, files);
+        this.upkeep = new RunUpkeep(directory, residency, demand, files);
     }
 
     /**
@@ -93,7 +94,7 @@ public final class TagSummaries implements DerivedStructure {
 
     /** How many postings of the term have been flushed, or {@link Long#MAX_VALUE} if only the postings can tell. */
     public long countFlushed(byte[] term) {
-        TermProbe probe = new TermProbe().aimAt(term, 0, term.length);
+        TermProbe probe = new TermProbe().aimAt(term, 0, term.length).forCountsThrough(RunSearch.FOR_A_FLUSH);
         if (!cache.get(probe) && lookUpInDirectory(probe, true) == UNKNOWN) return Long.MAX_VALUE;
         long count = 0;
         for (int row = 0; row < probe.found.size(); row++) count += probe.found.count(row);
@@ -117,7 +118,7 @@ public final class TagSummaries implements DerivedStructure {
         } catch (IOException e) {
             LOG.debug("A run of tag summaries has just been merged away, or cannot be read now", e);
         }
-        probe.found.clear();
+        probe.startAgain();
         return UNKNOWN;
     }
 
@@ -130,7 +131,7 @@ public final class TagSummaries implements DerivedStructure {
         Name term = probe.toName();
         Tail tail = files.tail(term, layers);
         long through = Math.min(head, tail.completeThrough());
-        probe.found.clear();
+        probe.startAgain();
         try (IndexStore.Seeker seeker = files.newSeeker(true)) {
             new PostingSummary(files, seeker, term).fill(tail.block(), through, probe.found);
         }
@@ -220,6 +221,11 @@ public final class TagSummaries implements DerivedStructure {
     /** False while the directory is being built. */
     public boolean isWhole() {
         return directory.isOrigin(directory.chain().start());
+    }
+
+    /** False also after a start, until the counts that were in demand before it are in memory again. */
+    public boolean isWarm() {
+        return isWhole() && upkeep.isWarm();
     }
 
     public int runs() {

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,8 +66,10 @@ class RunTest {
                 .isEqualTo(runs.stream().mapToLong(Run::digest).sum());
 
         for (List<Run> chain : List.of(runs, List.of(merged))) {
-            for (var load : new Residency(IndexOptions.TINY, (seed - 1) * 300_000).plan(chain)) load.perform();
-            var search = new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 200_000, (_, _) -> {});
+            for (var load : new Residency(IndexOptions.TINY, (seed - 1) * 300_000).plan(chain, List.of()))
+                load.perform();
+            var search = new RunSearch(
+                    new SimulatedFiles().open(IndexOptions.TINY), 200_000, new Demand(folder), (_, _) -> {});
             for (byte[] known : all.keySet()) {
                 for (byte[] name : List.of(known, name(random))) {
                     TermProbe probe = new TermProbe().aimAt(name, 0, name.length);
@@ -75,6 +78,71 @@ class RunTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void packedCountsAgreeWithAPlainScanThroughoutTheHandOverToAMergedRun(long seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        NavigableMap<byte[], List<Posting>> all = new TreeMap<>(Arrays::compareUnsigned);
+        List<Run> runs = new ArrayList<>();
+        for (int names : List.of(20_000, 0, 3000, 1)) {
+            var postings = makeUp(random, names, runs.size() * SPAN);
+            postings.forEach((name, list) ->
+                    all.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(list));
+            Run run = write(runs.size(), runs.size() + 1, new Listed(postings));
+            for (int n = 0; n < run.partitions().size(); n++) new Residency.Load(run, n, Part.COUNTS).perform();
+            runs.add(run);
+        }
+        Run merged = write(0, runs.size(), new MergedSummaries(runs, true));
+        merged.takeOverFrom(runs);
+        var search = new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 0, new Demand(folder), (_, _) -> {});
+
+        for (int packed = 0; packed <= merged.partitions().size(); packed++) {
+            if (packed > 0) new Residency.Load(merged, packed - 1, Part.COUNTS).perform();
+            for (byte[] known : all.keySet()) {
+                for (byte[] name : List.of(known, name(random))) {
+                    TermProbe probe = new TermProbe().aimAt(name, 0, name.length);
+                    assertThat(search.sum(List.of(merged), probe.forCountsThrough(4 * SPAN), false))
+                            .isTrue();
+                    assertThat(countsOf(probe.found)).isEqualTo(countsOf(all.getOrDefault(name, List.of())));
+                }
+            }
+        }
+        assertThat(runs)
+                .flatMap(Run::partitions)
+                .hasSizeGreaterThan(3)
+                .allMatch(partition -> partition.held(Part.COUNTS) == null);
+    }
+
+    @Test
+    void noFlippedBitInPackedCountsGivesAWrongAnswer() throws IOException {
+        var postings = new TreeMap<byte[], List<Posting>>(Arrays::compareUnsigned);
+        for (int n = 0; n < 300; n++)
+            postings.put(new byte[] {2, (byte) (n / 9), (byte) (n % 9 * 2)}, List.of(new Posting(n % 5, n + 1)));
+        byte[] packed = CountPacker.pack(new Listed(postings));
+        var probe = new TermProbe();
+        int damaged = 0;
+
+        for (int bit = 0; bit < packed.length * Byte.SIZE; bit++) {
+            packed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            for (int n = bit % 7; n < 300; n += 7) {
+                byte[] name = {2, (byte) (n / 9), (byte) (n % 9 * 2)};
+                if (PackedCounts.search(packed, probe.aimAt(name, 0, 3), 1) == PackedCounts.Outcome.DAMAGED) damaged++;
+                else if (probe.found.size() != 1 || probe.found.code(0) != n % 5 || probe.found.count(0) != 1)
+                    throw new AssertionError("bit " + bit + " changes the counts of name " + n);
+            }
+            packed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        }
+        assertThat(damaged).isPositive();
+    }
+
+    private static Map<Integer, Long> countsOf(List<Posting> postings) {
+        return postings.stream().collect(Collectors.groupingBy(Posting::code, Collectors.counting()));
+    }
+
+    private static Map<Integer, Long> countsOf(TypeCounts found) {
+        return IntStream.range(0, found.size()).boxed().collect(Collectors.toMap(found::code, found::count));
     }
 
     @Test
@@ -107,7 +175,7 @@ class RunTest {
         var directory = new TagDirectory(folder, boundary(0), boundary(2), CheckedFiles.UNRECORDED);
         List<Run> audited = directory.retain().runs();
         opened.addAll(audited);
-        for (var load : new Residency(IndexOptions.TINY, 1 << 20).plan(audited)) load.perform();
+        for (var load : new Residency(IndexOptions.TINY, 1 << 20).plan(audited, List.of())) load.perform();
 
         directory.replace(audited, Run.open(write(0, 2, new MergedSummaries(audited, false)).file));
         directory.close();

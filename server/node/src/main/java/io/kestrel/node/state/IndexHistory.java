@@ -91,7 +91,7 @@ public record IndexHistory(IndexView view, long head) implements History {
         TagSummary summary = SUMMARIES.get();
         int taken = group.firstItem(group.taken(limit));
         int tag = group.tag(taken, 0);
-        if (!isFilled(view.summarize(group.bytes(), group.offset(tag), group.length(tag), summary), summary))
+        if (!isFilled(view.countByType(group.bytes(), group.offset(tag), group.length(tag), summary), summary))
             return UNSUMMARIZED;
 
         int returned = group.returned(limit);
