@@ -32,6 +32,11 @@ def limit(json: Json) -> k.Limit:
     return k.Limit(query(json["taken"]), returned, at_most=json["atMost"], sum=json["sum"])
 
 
+def times(c: Json) -> dict[str, Any]:
+    given = (name for name in ("since", "until") if f"{name}Millis" in c)
+    return {name: datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=c[f"{name}Millis"]) for name in given}
+
+
 def release(c: Json) -> k.FollowUp | None:
     if "releaseAfterMillis" not in c:
         return None
@@ -65,9 +70,9 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             return client.abandon(c["key"], timeout=timeout)
         case "read":
             at_least = None if c["consistency"] == "fresh" else 0
-            return client.read(query(c["query"]), after=c["after"], at_least=at_least, timeout=timeout)
+            return client.read(query(c["query"]), after=c["after"], at_least=at_least, timeout=timeout, **times(c))
         case "sum":
-            return client.sum(query(c["query"]), timeout=timeout)
+            return client.sum(query(c["query"]), timeout=timeout, **times(c))
         case "buy":
             sold = k.Fact.exists(k.Query.of("SeatSold", c["seat"]))
             newest = k.Fact.newest(k.Query.of("SeatSold", c["seat"]))
@@ -152,6 +157,7 @@ def run_blocking(client: k.Client, command: Json) -> None:
                 after=command["after"],
                 history=command.get("history"),
                 term=command.get("term", 0),
+                **times(command),
             ):
                 reply(command, answer(command, event))
         else:
@@ -170,6 +176,7 @@ async def run_async(client: k.AsyncClient, command: Json) -> None:
                 after=command["after"],
                 history=command.get("history"),
                 term=command.get("term", 0),
+                **times(command),
             ):
                 reply(command, answer(command, event))
         else:

@@ -52,7 +52,7 @@ export interface KestrelOptions {
 }
 
 const CALL = ["timeout", "signal"] as const;
-const COUNT = [...CALL, "consistency", "history", "after", "before"] as const;
+const COUNT = [...CALL, "consistency", "history", "after", "before", "since", "until"] as const;
 const READ = [...COUNT, "backwards", "limit"] as const;
 
 /**
@@ -128,7 +128,7 @@ export class Kestrel {
       condition: encode.listOf(condition).map(encode.clause),
       limits: encode.limits(limits),
       ack: encode.ack(options.ack),
-      notAfterMillis: encode.notAfter(options.notAfter),
+      notAfterMillis: encode.time("notAfter", options.notAfter),
       followUp: encode.followUp(options.followUp),
     };
     const named = options.history?.toLowerCase();
@@ -236,14 +236,15 @@ export class Kestrel {
     query: model.Query,
     options: model.SubscribeOptions = {},
   ): AsyncGenerator<model.Batch, void> {
-    encode.checkFields("options", options, ["after", "history", "term", "signal", "onRetry"]);
+    encode.checkFields("options", options, ["after", "since", "history", "term", "signal", "onRetry"]);
     const { after = 0, signal, onRetry } = options;
     const matching = encode.query(query);
     const start = encode.wholeNumber("after", after);
+    const since = encode.time("since", options.since) ?? 0n;
     const history = options.history?.toLowerCase();
     const term = encode.wholeNumber("term", options.term ?? 0);
     const deadline = () => this.#deadline({ signal });
-    const deliveries = subscribe(this.#cluster, matching, start, history, term, deadline, onRetry);
+    const deliveries = subscribe(this.#cluster, matching, start, since, history, term, deadline, onRetry);
     try {
       for await (const { events, through } of deliveries) {
         yield {

@@ -116,7 +116,7 @@ export class Decision<F extends Facts, R> {
     return {
       events: encode.listOf(append).map(encode.event),
       limits: encode.limits(limits),
-      notAfterMillis: encode.notAfter(verdict.notAfter),
+      notAfterMillis: encode.time("notAfter", verdict.notAfter),
       followUp: encode.followUp(verdict.followUp),
     };
   }

@@ -73,9 +73,9 @@ function amounts(value: Readonly<Record<string, number | bigint>>): Record<strin
   return Object.fromEntries(entries);
 }
 
-export function notAfter(value: Date | undefined): bigint | undefined {
+export function time(name: string, value: Date | undefined): bigint | undefined {
   if (value === undefined) return undefined;
-  if (!isDate(value) || Number.isNaN(value.getTime())) throw new TypeError("notAfter must be a valid Date");
+  if (!isDate(value) || Number.isNaN(value.getTime())) throw new TypeError(`${name} must be a valid Date`);
   return BigInt(value.getTime());
 }
 
@@ -144,11 +144,16 @@ export function followUp(value: FollowUp | undefined): wire.FollowUp | undefined
   });
 }
 
-export function selection(value: Query, { after = 0, before, limit, backwards }: ReadOptions = {}): wire.Selection {
+export function selection(
+  value: Query,
+  { after = 0, before, since, until, limit, backwards }: ReadOptions = {},
+): wire.Selection {
   return create(wire.SelectionSchema, {
     query: query(value),
     after: wholeNumber("after", after),
     before: before === undefined ? undefined : wholeNumber("before", before),
+    sinceMillis: time("since", since),
+    untilMillis: time("until", until),
     limit: limit === undefined ? undefined : wholeNumber("limit", limit),
     mode: backwards ? wire.Selection_Mode.BACKWARDS : wire.Selection_Mode.FORWARDS,
   });

@@ -212,6 +212,10 @@ export interface Newest {
 export interface CountOptions extends ConsistencyOptions {
   after?: number;
   before?: number;
+  /** Only appends at or after this time. */
+  since?: Date;
+  /** Only appends before this time. */
+  until?: Date;
 }
 
 export interface ReadOptions extends CountOptions {
@@ -222,6 +226,8 @@ export interface ReadOptions extends CountOptions {
 export interface SubscribeOptions {
   /** A cursor, and exclusive. The default is 0, the start of the log. */
   after?: number;
+  /** Earlier appends are left out. It may lie in the future, so give it again when you resume. */
+  since?: Date;
   /**
    * Makes `after` a position of this history. If the cluster has a later one by now, the subscription carries on
    * only if it may, and the events up to `after` are the same there. Otherwise it throws `OTHER_HISTORY`.

@@ -32,7 +32,7 @@ interface Source<I extends DescMessage, O extends DescMessage> {
 }
 
 /** The messages of a stream, which carries on elsewhere if its node fails. A slow taker holds back only its own. */
-async function* resuming<I extends DescMessage, O extends DescMessage>(
+export async function* resuming<I extends DescMessage, O extends DescMessage>(
   cluster: Cluster,
   source: Source<I, O>,
 ): AsyncGenerator<MessageShape<O>> {
@@ -117,6 +117,7 @@ export async function* subscribe(
   cluster: Cluster,
   query: wire.Query,
   after: bigint,
+  sinceMillis: bigint,
   history: string | undefined,
   term: bigint,
   deadline: () => Deadline,
@@ -144,7 +145,7 @@ export async function* subscribe(
   // one received, so a log that has it at the same position has the same events before it.
   const compare = async (within: Deadline) => {
     const pinned = cluster.pin.history;
-    const range = { query, after: last ? last.position - 1n : start, before: after + 1n };
+    const range = { query, after: last ? last.position - 1n : start, before: after + 1n, sinceMillis };
     const selections = [create(wire.SelectionSchema, { ...range, mode: wire.Selection_Mode.BACKWARDS, limit: 1n })];
     const found = (await ask(cluster, wire.Store.method.read, { selections }, within, "subscription")).matches[0]
       ?.events[0];
@@ -164,7 +165,7 @@ export async function* subscribe(
     request() {
       admit();
       reportsBehind = 0;
-      return { query, after };
+      return { query, after, sinceMillis };
     },
     reach: ({ through }) => through,
     // A node that is cut off from the others goes on reporting the same position, as an idle cluster does.

@@ -72,6 +72,7 @@ function number(command: Json): Promise<Outcome<string>> {
 
 async function run(command: Json): Promise<Json | undefined> {
   const { key, after, timeoutMillis: timeout } = command;
+  const [since, until] = [command.sinceMillis, command.untilMillis].map((at) => (at === undefined ? at : new Date(at)));
   switch (command.op) {
     case "connect": {
       const { addresses, history, token, authority } = command;
@@ -97,13 +98,15 @@ async function run(command: Json): Promise<Json | undefined> {
     case "read": {
       const { events, head, cursor } = await kestrel.read(command.query.items, {
         after,
+        since,
+        until,
         consistency: command.consistency,
         timeout,
       });
       return { answer: "events", events: events.map(describeEvent), head, cursor };
     }
     case "sum":
-      return { answer: "sum", sum: String((await kestrel.sum(command.query.items, { timeout })).sum) };
+      return { answer: "sum", sum: String((await kestrel.sum(command.query.items, { since, until, timeout })).sum) };
     case "buy":
       return describe(await buy(command), "accepted");
     case "number":
@@ -111,6 +114,7 @@ async function run(command: Json): Promise<Json | undefined> {
     case "subscribe":
       for await (const event of kestrel.subscribe(command.query.items, {
         after,
+        since,
         history: command.history,
         term: command.term,
       })) {

@@ -89,6 +89,8 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         *,
         after: int = 0,
         before: int | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
         limit: int | None = None,
         backwards: bool = False,
         # Saves the round in which the leader confirms a fresh read, and works without a majority. Off because the
@@ -101,35 +103,62 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
 
         See `Client.read`.
         """
-        budget = self._budget(timeout)
-        return await self._run(_calls.read(self._cluster, query, after, before, limit, backwards, at_least, budget))
+        selection = _wire.events(query, limit, backwards, since, until)
+        return await self._run(_calls.read(self._cluster, selection, after, before, at_least, self._budget(timeout)))
 
-    async def count(self, query: Query, *, timeout: float | None = None) -> int:
+    async def count(
+        self,
+        query: Query,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        timeout: float | None = None,
+    ) -> int:
         """How many events match, by a fresh read."""
-        return await self._run(_calls.count(self._cluster, query, self._budget(timeout)))
+        return await self._run(_calls.count(self._cluster, query, since, until, self._budget(timeout)))
 
-    async def sum(self, query: Query, *, timeout: float | None = None) -> int:
+    async def sum(
+        self,
+        query: Query,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        timeout: float | None = None,
+    ) -> int:
         """The sum of the amounts that the matches give the query's one tag, by a fresh read."""
-        return await self._run(_calls.sum_amounts(self._cluster, query, self._budget(timeout)))
+        return await self._run(_calls.sum_amounts(self._cluster, query, since, until, self._budget(timeout)))
 
     async def subscribe(
-        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None, term: int = 0
+        self,
+        query: Query = _EVERYTHING,
+        *,
+        after: int = 0,
+        since: datetime | None = None,
+        history: UUID | str | None = None,
+        term: int = 0,
     ) -> AsyncGenerator[StoredEvent, None]:
         """History and then live events, with no gap or duplicate, through any outage, until the client is closed.
 
         `after` is a cursor, or a position of `history`. If the cluster has a later history by now, the subscription
-        carries on only if the events up to `after` are the same there. Otherwise it raises `Invalid`.
+        carries on only if the events up to `after` are the same there. Otherwise it raises `Invalid`. Appends
+        before `since` are left out, so give that again when you resume.
         """
-        async with aclosing(self.deliveries(query, after=after, history=history, term=term)) as deliveries:
+        async with aclosing(self.deliveries(query, after=after, since=since, history=history, term=term)) as deliveries:
             async for delivery in deliveries:
                 for event in delivery.events:
                     yield event
 
     async def deliveries(
-        self, query: Query = _EVERYTHING, *, after: int = 0, history: UUID | str | None = None, term: int = 0
+        self,
+        query: Query = _EVERYTHING,
+        *,
+        after: int = 0,
+        since: datetime | None = None,
+        history: UUID | str | None = None,
+        term: int = 0,
     ) -> AsyncGenerator[Delivery, None]:
         """As `subscribe`, but in batches that also report progress when nothing matches. It suits checkpoints."""
-        with closing(Subscription(self._cluster, query, after, history, term)) as subscription:
+        with closing(Subscription(self._cluster, query, after, history, term, since)) as subscription:
             while delivery := await self._run(subscription.next()):
                 yield delivery
 

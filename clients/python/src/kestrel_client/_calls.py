@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from datetime import datetime
 from typing import TypeVar
 from uuid import UUID
 
@@ -131,17 +132,9 @@ def look_up(cluster: Cluster, key: str, budget: Budget) -> Steps[Committed | Non
 
 
 def read(
-    cluster: Cluster,
-    query: Query,
-    after: int,
-    before: int | None,
-    limit: int | None,
-    backwards: bool,
-    at_least: int | None,
-    budget: Budget,
+    cluster: Cluster, selection: pb.Selection, after: int, before: int | None, at_least: int | None, budget: Budget
 ) -> Steps[ReadResult]:
-    mode = pb.Selection.BACKWARDS if backwards else pb.Selection.FORWARDS
-    selection = pb.Selection(query=_wire.query(query), after=after, before=before, mode=mode, limit=limit)
+    selection.MergeFrom(pb.Selection(after=after, before=before))
     request = pb.Read(selections=[selection], at_least=at_least)
 
     def admit() -> Lineage:
@@ -161,13 +154,15 @@ def read(
     return ReadResult(events, cursors.hand_out(result.head), matches.truncated)
 
 
-def count(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
-    result = yield from select(cluster, [pb.Selection(query=_wire.query(query), mode=pb.Selection.COUNT)], None, budget)
+def count(cluster: Cluster, query: Query, since: datetime | None, until: datetime | None, budget: Budget) -> Steps[int]:
+    result = yield from select(cluster, [_wire.selection(query, pb.Selection.COUNT, since, until)], None, budget)
     return result.matches[0].count
 
 
-def sum_amounts(cluster: Cluster, query: Query, budget: Budget) -> Steps[int]:
-    result = yield from select(cluster, [pb.Selection(query=_wire.query(query), mode=pb.Selection.SUM)], None, budget)
+def sum_amounts(
+    cluster: Cluster, query: Query, since: datetime | None, until: datetime | None, budget: Budget
+) -> Steps[int]:
+    result = yield from select(cluster, [_wire.selection(query, pb.Selection.SUM, since, until)], None, budget)
     return int(result.matches[0].sum or 0)
 
 

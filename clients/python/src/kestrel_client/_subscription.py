@@ -3,6 +3,7 @@
 import logging
 import math
 import time
+from datetime import datetime
 from typing import Any
 from uuid import UUID
 
@@ -26,13 +27,22 @@ _LOG = logging.getLogger("kestrel_client")
 
 
 class Subscription:
-    def __init__(self, cluster: Cluster, query: Query, after: int, history: UUID | str | None, term: int = 0) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        query: Query,
+        after: int,
+        history: UUID | str | None,
+        term: int = 0,
+        since: datetime | None = None,
+    ) -> None:
         self._cluster = cluster
         # The one that `_through` belongs to.
         self._history = "" if history is None else str(UUID(str(history)))
         # A cursor, or a position that was handed out. Until the subscription has advanced, it is converted anew.
         self._given = after if history is None or isinstance(after, Position) or after >= LEAST_BASE else None
         self._query = _wire.query(query)
+        self._since_millis = _wire.millis_from("since", since)
         self._start = after
         self._through = after
         # Of an entry that was committed at or after `_through`, or 0.
@@ -97,7 +107,7 @@ class Subscription:
         self._admit()
         yield from self._require_position_in_log()
         self._metadata = self._cluster.metadata(self._history)
-        request = pb.SubscribeRequest(query=self._query, after=self._through)
+        request = pb.SubscribeRequest(query=self._query, after=self._through, since_millis=self._since_millis)
         self._stream = yield Subscribe(self._address, request, self._metadata)
         self._note_progress()
 
@@ -122,7 +132,12 @@ class Subscription:
         pinned = pin.lineage.history
         after = self._start if last is None else last.position - 1
         latest = pb.Selection(
-            query=self._query, after=after, before=self._through + 1, mode=pb.Selection.BACKWARDS, limit=1
+            query=self._query,
+            after=after,
+            before=self._through + 1,
+            since_millis=self._since_millis,
+            mode=pb.Selection.BACKWARDS,
+            limit=1,
         )
         try:
             result = yield from _calls.select(self._cluster, [latest], None, Budget(self._patience))

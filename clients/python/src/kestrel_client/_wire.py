@@ -26,6 +26,27 @@ def query(query: Query) -> pb.Query:
     return pb.Query(items=[pb.QueryItem(types=item.types, tags=item.tags) for item in query.items])
 
 
+def selection(
+    matching: Query, mode: "pb.Selection.Mode", since: datetime | None, until: datetime | None
+) -> pb.Selection:
+    start, end = millis_from("since", since), millis_from("until", until)
+    return pb.Selection(query=query(matching), mode=mode, since_millis=start, until_millis=end)
+
+
+def events(
+    matching: Query, limit: int | None, backwards: bool, since: datetime | None, until: datetime | None
+) -> pb.Selection:
+    made = selection(matching, pb.Selection.BACKWARDS if backwards else pb.Selection.FORWARDS, since, until)
+    if limit is not None:
+        made.limit = limit
+    return made
+
+
+def millis_from(name: str, time: datetime | None) -> int | None:
+    """The first timestamp that is not before this time."""
+    return None if time is None else -(-_since_1970(name, time) // _MILLISECOND)
+
+
 def clause(clause: Clause) -> pb.Clause:
     return pb.Clause(query=query(clause.query), after=clause.after, tolerate=clause.tolerate)
 
@@ -60,11 +81,13 @@ def append(
 
 
 def _millis(deadline: datetime | None) -> int | None:
-    if deadline is None:
-        return None
-    if not isinstance(deadline, datetime) or deadline.utcoffset() is None:
-        raise TypeError("not_after must be a datetime with a time zone, such as datetime.now(UTC)")
-    return (deadline - _EPOCH) // _MILLISECOND
+    return None if deadline is None else _since_1970("not_after", deadline) // _MILLISECOND
+
+
+def _since_1970(name: str, time: datetime) -> timedelta:
+    if not isinstance(time, datetime) or time.utcoffset() is None:
+        raise TypeError(f"{name} must be a datetime with a time zone, such as datetime.now(UTC)")
+    return time - _EPOCH
 
 
 def _add_events(message: pb.Append | pb.FollowUp, events: Event | Iterable[Event]) -> None:

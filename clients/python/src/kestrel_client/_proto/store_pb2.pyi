@@ -307,7 +307,7 @@ class Invalid(_message.Message):
     def __init__(self, kind: _Optional[_Union[Invalid.Kind, str]] = ..., field: _Optional[str] = ..., message: _Optional[str] = ...) -> None: ...
 
 class Selection(_message.Message):
-    __slots__ = ("query", "after", "before", "mode", "limit")
+    __slots__ = ("query", "after", "before", "mode", "limit", "since_millis", "until_millis")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FORWARDS: _ClassVar[Selection.Mode]
@@ -325,12 +325,16 @@ class Selection(_message.Message):
     BEFORE_FIELD_NUMBER: _ClassVar[int]
     MODE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    SINCE_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_MILLIS_FIELD_NUMBER: _ClassVar[int]
     query: Query
     after: int
     before: int
     mode: Selection.Mode
     limit: int
-    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., before: _Optional[int] = ..., mode: _Optional[_Union[Selection.Mode, str]] = ..., limit: _Optional[int] = ...) -> None: ...
+    since_millis: int
+    until_millis: int
+    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., before: _Optional[int] = ..., mode: _Optional[_Union[Selection.Mode, str]] = ..., limit: _Optional[int] = ..., since_millis: _Optional[int] = ..., until_millis: _Optional[int] = ...) -> None: ...
 
 class Read(_message.Message):
     __slots__ = ("selections", "at_least")
@@ -419,14 +423,16 @@ class Page(_message.Message):
     def __init__(self, head: _Optional[int] = ..., matches: _Optional[_Union[Matches, _Mapping]] = ..., history: _Optional[str] = ..., searched_to: _Optional[int] = ..., applied_term: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("query", "after", "history")
+    __slots__ = ("query", "after", "history", "since_millis")
     QUERY_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    SINCE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     query: Query
     after: int
     history: str
-    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
+    since_millis: int
+    def __init__(self, query: _Optional[_Union[Query, _Mapping]] = ..., after: _Optional[int] = ..., history: _Optional[str] = ..., since_millis: _Optional[int] = ...) -> None: ...
 
 class Delivery(_message.Message):
     __slots__ = ("events", "through", "history", "blocks", "applied_term")

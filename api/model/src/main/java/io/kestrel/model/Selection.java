@@ -1,5 +1,6 @@
 package io.kestrel.model;
 
+import java.time.Instant;
 import java.util.Objects;
 
 /**
@@ -7,8 +8,9 @@ import java.util.Objects;
  * of their amounts, or the type and position of the newest.
  *
  * @param limit the most events to return; the others ignore it
+ * @param times narrows it further
  */
-public record Selection(Query query, Position after, Position before, Mode mode, long limit) {
+public record Selection(Query query, Position after, Position before, Mode mode, long limit, TimeRange times) {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 
     public enum Mode {
@@ -29,8 +31,13 @@ public record Selection(Query query, Position after, Position before, Mode mode,
         Objects.requireNonNull(after, "after");
         Objects.requireNonNull(before, "before");
         Objects.requireNonNull(mode, "mode");
+        Objects.requireNonNull(times, "times");
         if (limit < 0) throw InvalidRequestException.malformed("limit", "must be 0 or more, but is " + limit);
         if (mode == Mode.SUM) Amounts.tagOf(query);
+    }
+
+    public Selection(Query query, Position after, Position before, Mode mode, long limit) {
+        this(query, after, before, mode, limit, TimeRange.ALWAYS);
     }
 
     public static Selection events(Query query) {
@@ -57,11 +64,25 @@ public record Selection(Query query, Position after, Position before, Mode mode,
     }
 
     public Selection after(Position position) {
-        return new Selection(query, position, before, mode, limit);
+        return new Selection(query, position, before, mode, limit, times);
     }
 
     public Selection before(Position position) {
-        return new Selection(query, after, position, mode, limit);
+        return new Selection(query, after, position, mode, limit, times);
+    }
+
+    /** Only appends at or after this time. */
+    public Selection since(Instant start) {
+        return during(times.since(start));
+    }
+
+    /** Only appends before this time. */
+    public Selection until(Instant end) {
+        return during(times.until(end));
+    }
+
+    public Selection during(TimeRange range) {
+        return new Selection(query, after, before, mode, limit, range);
     }
 
     /** What is left once it has been searched as far as {@code position}, in its direction. */
@@ -75,11 +96,11 @@ public record Selection(Query query, Position after, Position before, Mode mode,
     }
 
     public Selection backwards() {
-        return new Selection(query, after, before, Mode.BACKWARDS, limit);
+        return new Selection(query, after, before, Mode.BACKWARDS, limit, times);
     }
 
     public Selection limit(long most) {
-        return new Selection(query, after, before, mode, most);
+        return new Selection(query, after, before, mode, most, times);
     }
 
     /** Written out for the same reason as {@link Query#equals}. */
@@ -90,6 +111,8 @@ public record Selection(Query query, Position after, Position before, Mode mode,
                 && limit == that.limit
                 && after.value() == that.after.value()
                 && before.value() == that.before.value()
+                && times.sinceMillis() == that.times.sinceMillis()
+                && times.untilMillis() == that.times.untilMillis()
                 && query.equals(that.query);
     }
 

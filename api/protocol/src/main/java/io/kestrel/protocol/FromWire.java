@@ -29,6 +29,7 @@ import io.kestrel.model.ReadResult;
 import io.kestrel.model.Receipt;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
@@ -136,7 +137,8 @@ public final class FromWire {
                     case SUM -> Selection.Mode.SUM;
                     case UNRECOGNIZED -> throw malformed("mode", "must be FORWARDS, BACKWARDS, COUNT, NEWEST or SUM");
                 },
-                wire.hasLimit() ? unsigned("limit", wire.getLimit()) : Selection.NO_LIMIT);
+                wire.hasLimit() ? unsigned("limit", wire.getLimit()) : Selection.NO_LIMIT,
+                new TimeRange(wire.getSinceMillis(), wire.hasUntilMillis() ? wire.getUntilMillis() : Long.MAX_VALUE));
     }
 
     public static Read read(Wire.Read wire) {

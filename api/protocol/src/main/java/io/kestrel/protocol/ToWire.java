@@ -145,6 +145,8 @@ public final class ToWire {
         if (!selection.before().equals(Position.END))
             wire.setBefore(selection.before().value());
         if (selection.limit() != Selection.NO_LIMIT) wire.setLimit(selection.limit());
+        wire.setSinceMillis(selection.times().sinceMillis());
+        if (selection.times().hasEnd()) wire.setUntilMillis(selection.times().untilMillis());
         return wire.build();
     }
 

@@ -16,9 +16,11 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
+import io.kestrel.model.TimeRange;
 import io.kestrel.model.UnavailableException;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -99,8 +101,12 @@ public final class AsyncClient {
         return new Subscription(route, query, after);
     }
 
+    public Subscription subscribeSince(Query query, Instant since, Position after) {
+        return new Subscription(route, query, after, TimeRange.ALWAYS.since(since));
+    }
+
     public Subscription subscribe(Query query, Position after, long term) {
-        return new Subscription(route, query, after, null, term, null);
+        return new Subscription(route, query, after, TimeRange.ALWAYS, null, term, null);
     }
 
     public Subscription subscribe(Query query, Position after, UUID history) {
@@ -108,7 +114,8 @@ public final class AsyncClient {
     }
 
     public Subscription subscribe(Query query, Position after, UUID history, long term) {
-        return new Subscription(route, query, after, Objects.requireNonNull(history, "history"), term, null);
+        return new Subscription(
+                route, query, after, TimeRange.ALWAYS, Objects.requireNonNull(history, "history"), term, null);
     }
 
     /**
@@ -116,7 +123,7 @@ public final class AsyncClient {
      * the client is closed, and fails if the subscription or the visitor does.
      */
     public CompletableFuture<Void> follow(Query query, Position after, EventVisitor visitor) {
-        Subscription subscription = new Subscription(route, query, after, null, 0, visitor);
+        Subscription subscription = new Subscription(route, query, after, TimeRange.ALWAYS, null, 0, visitor);
         CompletableFuture<Void> done = subscription.forEach(never -> {}, Runnable::run);
         done.whenComplete((closed, failure) -> subscription.close());
         return done;

@@ -19,6 +19,7 @@ import io.kestrel.model.Selection;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -115,6 +116,16 @@ public final class KestrelClient implements AutoCloseable {
      */
     public Subscription subscribe(Query query, Position after) {
         return async.subscribe(query, after);
+    }
+
+    /** The same for the appends at or after a time, which may lie in the future. */
+    public Subscription subscribeSince(Query query, Instant since) {
+        return subscribeSince(query, since, Position.START);
+    }
+
+    /** Resumes such a subscription. It still needs the time, since its cursor may lie before that. */
+    public Subscription subscribeSince(Query query, Instant since, Position after) {
+        return async.subscribeSince(query, since, after);
     }
 
     /** @param term what {@link #lastSeenTerm} was once {@code after} had been delivered */

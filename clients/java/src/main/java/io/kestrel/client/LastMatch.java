@@ -8,6 +8,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -30,11 +31,13 @@ final class LastMatch {
     private final Route route;
     private final Query query;
     private final Position start;
+    private final TimeRange times;
     private @Nullable StoredEvent event;
     private @Nullable CompletableFuture<ReadResult> read;
     private @Nullable UUID readIn;
 
-    LastMatch(Route route, Query query, Position start) {
+    LastMatch(Route route, Query query, Position start, TimeRange times) {
+        this.times = times;
         this.route = route;
         this.query = query;
         this.start = start;
@@ -68,7 +71,11 @@ final class LastMatch {
             Position after =
                     event == null ? start : Position.of(event.position().value() - 1);
             read = route.readFromOwnPositions(
-                    Read.of(Selection.latest(query).startingAt(through).after(after)), TIMEOUT);
+                    Read.of(Selection.latest(query)
+                            .startingAt(through)
+                            .after(after)
+                            .during(times)),
+                    TIMEOUT);
             return Comparison.PENDING;
         }
         if (!read.isDone()) return Comparison.PENDING;

@@ -9,6 +9,7 @@ import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.ToWire;
@@ -48,7 +49,12 @@ public final class Subscription implements AutoCloseable {
     private final Feed<Delivery> feed;
 
     Subscription(Route route, Query query, Position after) {
-        this(route, query, after, null, 0, null);
+        this(route, query, after, TimeRange.ALWAYS);
+    }
+
+    /** @param times has no end */
+    Subscription(Route route, Query query, Position after, TimeRange times) {
+        this(route, query, after, times, null, 0, null);
     }
 
     /**
@@ -60,13 +66,14 @@ public final class Subscription implements AutoCloseable {
             Route route,
             Query query,
             Position after,
+            TimeRange times,
             @Nullable UUID history,
             long term,
             @Nullable EventVisitor visitor) {
         Limits.validate(query);
         feed = new Feed<>(
                 route,
-                new Source(route, query, after, history, term, visitor),
+                new Source(route, query, after, times, history, term, visitor),
                 route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS,
                 null);
     }
@@ -139,6 +146,7 @@ public final class Subscription implements AutoCloseable {
     private static final class Source implements Feed.Source<Delivery> {
         private final Route route;
         private final Query query;
+        private final TimeRange times;
         private final @Nullable EventVisitor visitor;
         private LastMatch lastMatch;
 
@@ -155,6 +163,7 @@ public final class Subscription implements AutoCloseable {
                 Route route,
                 Query query,
                 Position after,
+                TimeRange times,
                 @Nullable UUID history,
                 long term,
                 @Nullable EventVisitor visitor) {
@@ -163,16 +172,20 @@ public final class Subscription implements AutoCloseable {
             this.visitor = visitor;
             this.route = route;
             this.query = query;
+            this.times = times;
             this.through = after;
             boolean isNamed = history != null && after.origin() == null && !Cursors.isBeyondPositions(after.value());
             this.given = isNamed ? null : after;
-            this.lastMatch = new LastMatch(route, query, after);
+            this.lastMatch = new LastMatch(route, query, after, times);
         }
 
         @Override
         public Stream open(Node node, Stream.Listener listener) {
             Stream stream = node.call(StoreGrpc.getSubscribeMethod(), null, listener);
-            stream.sendOnly(ToWire.subscribe(query, through, route.history()).toByteArray());
+            stream.sendOnly(ToWire.subscribe(query, through, route.history()).toBuilder()
+                    .setSinceMillis(times.sinceMillis())
+                    .build()
+                    .toByteArray());
             return stream;
         }
 
@@ -246,7 +259,7 @@ public final class Subscription implements AutoCloseable {
         }
 
         private void beginAt(Position position) {
-            if (!position.equals(through)) lastMatch = new LastMatch(route, query, position);
+            if (!position.equals(through)) lastMatch = new LastMatch(route, query, position, times);
             through = position;
             history = route.pin.lineage().history;
         }

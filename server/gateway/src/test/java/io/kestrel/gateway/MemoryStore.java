@@ -565,6 +565,11 @@ public final class MemoryStore implements EventStore, Administration {
         }
 
         @Override
+        public void beginAt(long sinceMillis) {
+            if (sinceMillis > 0) throw new UnsupportedOperationException("this store knows no times");
+        }
+
+        @Override
         public Delivery next(PageGate gate) {
             if (head().equals(through)) LockSupport.parkNanos(10_000_000);
             if (closed.get()) throw notReady();

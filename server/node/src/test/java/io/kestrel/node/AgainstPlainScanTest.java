@@ -20,6 +20,7 @@ import io.kestrel.model.Query;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
 import io.kestrel.node.api.Subscription;
 import io.kestrel.node.config.NodeSize;
 import java.nio.file.Path;
@@ -73,8 +74,11 @@ class AgainstPlainScanTest {
     private void live(ScriptedNode node) {
         Query followed = query();
         Position from = position();
+        // It may be a time that comes while the subscription waits.
+        long sinceMillis = random.nextBoolean() ? time() : System.currentTimeMillis() + random.nextInt(300);
         try (Subscription subscription =
                 node.store().subscribe(followed, from, ScriptedNode.caller()).join()) {
+            subscription.beginAt(sinceMillis);
             AtomicLong end = new AtomicLong(Long.MAX_VALUE);
             var delivered = CompletableFuture.supplyAsync(() -> drain(subscription, end), Thread::startVirtualThread);
             for (int round = 0; round < 40; round++) {
@@ -83,7 +87,9 @@ class AgainstPlainScanTest {
                 checkResend(node);
             }
             end.set(head());
-            assertThat(delivered.join()).isEqualTo(scan(followed, from.value(), head()));
+            assertThat(delivered.join())
+                    .isEqualTo(
+                            during(new TimeRange(sinceMillis, Long.MAX_VALUE), scan(followed, from.value(), head())));
         }
     }
 
@@ -135,17 +141,22 @@ class AgainstPlainScanTest {
     }
 
     private void checkRead(ScriptedNode node) {
-        Selection all =
-                Selection.events(query()).after(position()).before(random.nextBoolean() ? Position.END : position());
+        Selection all = Selection.events(query())
+                .after(position())
+                .before(random.nextBoolean() ? Position.END : position())
+                .during(new TimeRange(time(), random.nextInt(3) > 0 ? Long.MAX_VALUE : time()));
         int limit = random.nextInt(random.nextBoolean() ? 4 : 2000);
-        List<StoredEvent> expected =
-                scan(all.query(), all.after().value(), all.before().value() - 1);
+        List<StoredEvent> expected = during(
+                all.times(), scan(all.query(), all.after().value(), all.before().value() - 1));
         boolean cut = expected.size() > limit;
 
         ReadResult result = node.read(
                 all.limit(limit),
                 all.backwards().limit(limit),
-                Selection.count(all.query()).after(all.after()).before(all.before()));
+                Selection.count(all.query())
+                        .after(all.after())
+                        .before(all.before())
+                        .during(all.times()));
 
         assertThat(result.head().value()).isEqualTo(head());
         assertThat(result.matches().get(2)).isEqualTo(Matches.counted(expected.size()));
@@ -182,6 +193,19 @@ class AgainstPlainScanTest {
                         && stored.position().value() <= through
                         && query.matches(stored.event()))
                 .toList();
+    }
+
+    private static List<StoredEvent> during(TimeRange times, List<StoredEvent> events) {
+        return events.stream()
+                .filter(stored -> stored.timestampMillis() >= times.sinceMillis()
+                        && stored.timestampMillis() < times.untilMillis())
+                .toList();
+    }
+
+    /** None, or within a millisecond of some event's. */
+    private long time() {
+        if (log.isEmpty() || random.nextBoolean()) return 0;
+        return log.get(random.nextInt(log.size())).timestampMillis() + random.nextInt(3) - 1;
     }
 
     private long head() {

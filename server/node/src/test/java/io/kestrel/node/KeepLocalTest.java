@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,41 @@ class KeepLocalTest {
             assertAnswersAsAVoter("s1");
             nodes.stop("s1");
         }
+    }
+
+    @Test
+    void aSearchByTimeFetchesOnlyWhereItsAnswerLies() {
+        nodes.found();
+        start("s1");
+        sell(150);
+        await(() -> firstPosition("s1") > sold * 8L / 10
+                && nodes.node("s1").state().indexed().head() == sold);
+        List<StoredEvent> all = everything("n1");
+        long fetched = figure("s1", "peerBytes");
+
+        assertCountsSince(all.getLast().timestampMillis(), all);
+        assertThat(figure("s1", "peerBytes")).as("a recent time needs no fetch").isEqualTo(fetched);
+        assertCountsSince(all.get(sold / 3).timestampMillis(), all);
+        long forOneTime = figure("s1", "peerBytes") - fetched;
+        assertThat(everything("s1")).isEqualTo(all);
+        assertThat(forOneTime).isPositive().isLessThan((figure("s1", "peerBytes") - fetched) / 3);
+        for (StoredEvent stored : all) {
+            assertCountsSince(stored.timestampMillis(), all);
+            assertCountsSince(stored.timestampMillis() + 1, all);
+        }
+    }
+
+    private void assertCountsSince(long millis, List<StoredEvent> all) {
+        Selection count = Selection.count(Query.ALL).since(Instant.ofEpochMilli(millis));
+        assertThat(nodes.node("s1")
+                        .store()
+                        .snapshot(Consistency.ANY, ScriptedNode.caller())
+                        .join()
+                        .select(count)
+                        .count())
+                .isEqualTo(all.stream()
+                        .filter(stored -> stored.timestampMillis() >= millis)
+                        .count());
     }
 
     @Test

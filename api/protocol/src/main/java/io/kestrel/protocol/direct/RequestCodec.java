@@ -124,6 +124,10 @@ final class RequestCodec {
                 });
         if (selection.limit() != Selection.NO_LIMIT)
             out.presentNumber(Wire.Selection.LIMIT_FIELD_NUMBER, selection.limit());
+        out.number(Wire.Selection.SINCE_MILLIS_FIELD_NUMBER, selection.times().sinceMillis());
+        if (selection.times().hasEnd())
+            out.presentNumber(
+                    Wire.Selection.UNTIL_MILLIS_FIELD_NUMBER, selection.times().untilMillis());
         out.end(mark);
     }
 

@@ -23,6 +23,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import java.io.ByteArrayInputStream;
@@ -235,11 +236,12 @@ class DirectCodecTest {
     private Selection selection() {
         Selection.Mode mode = Selection.Mode.values()[random.nextInt(Selection.Mode.values().length)];
         return new Selection(
-                mode == Selection.Mode.SUM ? Query.tagged(text()) : query(),
-                position(),
-                random.nextBoolean() ? Position.END : position(),
-                mode,
-                random.nextBoolean() ? Selection.NO_LIMIT : number());
+                        mode == Selection.Mode.SUM ? Query.tagged(text()) : query(),
+                        position(),
+                        random.nextBoolean() ? Position.END : position(),
+                        mode,
+                        random.nextBoolean() ? Selection.NO_LIMIT : number())
+                .during(new TimeRange(random.nextInt(3), random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(3)));
     }
 
     private Query query() {

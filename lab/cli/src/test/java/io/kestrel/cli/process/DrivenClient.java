@@ -82,6 +82,10 @@ final class DrivenClient implements AutoCloseable {
         return subscribe(new Command("subscribe").with("history", history.toString()), query, after);
     }
 
+    Subscribed subscribeSince(Query query, long sinceMillis) {
+        return subscribe(new Command("subscribe").with("sinceMillis", sinceMillis), query, 0);
+    }
+
     Subscribed subscribeWithTerm(Query query, long after, long term) {
         return subscribe(new Command("subscribe").with("term", term), query, after);
     }

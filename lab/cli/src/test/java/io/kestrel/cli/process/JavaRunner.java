@@ -25,6 +25,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,7 +71,12 @@ final class JavaRunner implements Runner {
                 answer("sum")
                         .put(
                                 "sum",
-                                timed(command).sum(query(command.get("query"))).toString());
+                                timed(command)
+                                        .read(Read.of(Selection.sum(query(command.get("query")))
+                                                .during(times(command))))
+                                        .first()
+                                        .sum()
+                                        .toString());
             case "buy" ->
                 decide(
                         command,
@@ -119,7 +125,9 @@ final class JavaRunner implements Runner {
 
     private JsonNode read(JsonNode command) {
         boolean fresh = command.get("consistency").asText().equals("fresh");
-        Selection selection = Selection.events(query(command.get("query"))).after(after(command));
+        Selection selection = Selection.events(query(command.get("query")))
+                .after(after(command))
+                .during(times(command));
         ReadResult result = timed(command).read(Read.of(selection).with(fresh ? Consistency.FRESH : Consistency.ANY));
         ObjectNode reply = answer("events")
                 .put("head", result.head().value())
@@ -131,14 +139,24 @@ final class JavaRunner implements Runner {
 
     private JsonNode subscribe(JsonNode command, Consumer<JsonNode> replies) {
         Query query = query(command.get("query"));
-        try (Subscription subscription = command.has("history")
-                ? client.subscribe(
-                        query,
-                        after(command),
-                        UUID.fromString(command.get("history").asText()))
-                : client.subscribe(query, after(command), command.path("term").asLong())) {
+        try (Subscription subscription = command.has("sinceMillis")
+                ? client.subscribeSince(
+                        query, Instant.ofEpochMilli(times(command).sinceMillis()))
+                : command.has("history")
+                        ? client.subscribe(
+                                query,
+                                after(command),
+                                UUID.fromString(command.get("history").asText()))
+                        : client.subscribe(
+                                query, after(command), command.path("term").asLong())) {
             while (true) subscription.next().events().forEach(event -> replies.accept(json(event)));
         }
+    }
+
+    private static TimeRange times(JsonNode command) {
+        return new TimeRange(
+                command.path("sinceMillis").asLong(),
+                command.path("untilMillis").asLong(Long.MAX_VALUE));
     }
 
     private static FollowUp release(JsonNode command) {

@@ -13,7 +13,11 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
+import io.kestrel.protocol.text.Times;
 import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +37,7 @@ import picocli.CommandLine.Option;
         Examples:
           kestrel read --tag fan:ada
           kestrel read --backwards --limit 10
+          kestrel read --since 2027-01-04T10:00Z --until 2027-01-04T10:05Z
           kestrel read --count --query 'type=SeatSold,tag=show:7|type=SeatHeld'
               kestrel read --export | gzip > history.jsonl.gz""")
 public final class ReadCommand implements Runnable {
@@ -47,6 +52,21 @@ public final class ReadCommand implements Runnable {
 
     @Option(names = "--before", paramLabel = "CURSOR", description = "Only events before this cursor.")
     long before = Position.END.value();
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Only appends at or after this time, such as 2027-01-04T10:00Z.")
+    @Nullable
+    OffsetDateTime since;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            description =
+                    "Only appends before this time. With --export it is the hash of the batch to end at, which 'kestrel salvage' names.")
+    @Nullable
+    String until;
 
     @Option(
             names = {"-n", "--limit"},
@@ -75,13 +95,6 @@ public final class ReadCommand implements Runnable {
                     "Print the whole history as JSON, with keys, rules, follow-ups and consumers, for 'kestrel import'. It needs an admin's token.")
     boolean export;
 
-    @Option(
-            names = "--until",
-            paramLabel = "HASH",
-            description = "With --export: end at the batch with this hash, which 'kestrel salvage' names.")
-    @Nullable
-    String until;
-
     // Saves the round in which the leader confirms a fresh read, and works without a majority. Off because the answer
     // may miss acknowledged appends. Use it for displays, or with a position that you know. The gain was not measured,
     // and no journal entry covers it.
@@ -104,8 +117,7 @@ public final class ReadCommand implements Runnable {
             export();
             return;
         }
-        if (until != null) throw CommandFailure.invalid("--until goes with --export. Other reads take --before.");
-        var whole = new Selection(filter.query(), Position.START, Position.END, mode(), limit);
+        var whole = new Selection(filter.query(), Position.START, Position.END, mode(), limit, times());
         connection.read(history.given, client -> {
             Selection selection = whole.after(history.position(client, after)).before(history.position(client, before));
             Consistency consistency = consistency(client);
@@ -113,6 +125,15 @@ public final class ReadCommand implements Runnable {
             else if (newest) printNewest(client.read(Read.of(selection).with(consistency)));
             else printEvents(client, selection, consistency);
         });
+    }
+
+    private TimeRange times() {
+        TimeRange times = since == null ? TimeRange.ALWAYS : TimeRange.ALWAYS.since(since.toInstant());
+        try {
+            return until == null ? times : times.until(Times.parse(until));
+        } catch (DateTimeException e) {
+            throw CommandFailure.invalid("--until " + e.getMessage() + ". A hash goes with --export.");
+        }
     }
 
     private Consistency consistency(KestrelClient client) {
@@ -135,6 +156,7 @@ public final class ReadCommand implements Runnable {
                 || newest
                 || wholeAppends
                 || backwards
+                || since != null
                 || limit != Selection.NO_LIMIT
                 || before != Position.END.value())
             throw CommandFailure.invalid("--export prints the whole history. Only --after and --until can narrow it.");

@@ -10,6 +10,8 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +44,10 @@ public final class TailCommand implements Runnable {
     @Nullable
     Long after;
 
+    @Option(names = "--since", paramLabel = "TIME", description = "Begin with the appends at or after this time.")
+    @Nullable
+    OffsetDateTime since;
+
     @Mixin
     HistoryOption history = new HistoryOption();
 
@@ -67,7 +73,8 @@ public final class TailCommand implements Runnable {
     }
 
     private void follow(KestrelClient client, Query query) {
-        try (Subscription subscription = client.subscribe(query, start(client, query))) {
+        Instant from = since == null ? Instant.EPOCH : since.toInstant();
+        try (Subscription subscription = client.subscribeSince(query, from, start(client, query))) {
             long printed = 0;
             while (printed < limit && !output.isClosed()) {
                 for (StoredEvent event : subscription.next().events()) {
@@ -79,10 +86,11 @@ public final class TailCommand implements Runnable {
 
     /** It reads even when told where to begin, since a subscription would wait in silence for a cluster that is not there. */
     private Position start(KestrelClient client, Query query) {
-        ReadResult recent =
-                client.read(Read.of(Selection.events(query).backwards().limit(after == null ? RECENT_EVENTS : 0))
+        ReadResult recent = client.read(
+                Read.of(Selection.events(query).backwards().limit(after == null && since == null ? RECENT_EVENTS : 0))
                         .with(Consistency.ANY));
         if (after != null) return history.position(client, after);
+        if (since != null) return Position.START;
         List<StoredEvent> events = recent.first().events();
         return events.isEmpty() ? recent.head() : events.getLast().position().previous();
     }

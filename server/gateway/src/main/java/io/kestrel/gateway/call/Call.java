@@ -453,7 +453,7 @@ public final class Call {
             // The timeout bounds the wait for the start of an answer.
             if (!hasScanned) slot.beginBy(caller.deadlineNanos());
             hasScanned = true;
-            Selection rest = selection;
+            Selection rest = snapshot.locate(selection, slot);
             while (true) {
                 Snapshot.Page page = snapshot.search(rest, slot);
                 List<StoredEvent> events = page.matches().events();
@@ -482,13 +482,14 @@ public final class Call {
      * to another node only when their stream ends, so it throws too if this node has lost the cluster.
      */
     public void subscribe(Query query, Position after, Runnable onOpen, Consumer<Delivery> sink) {
-        subscribe(query, after, onOpen, sink, null);
+        subscribe(query, after, 0, onOpen, sink, null);
     }
 
     /** @param liveSink never blocks, so the node's own thread may give it new events. The two are never called at once. */
     public void subscribe(
             Query query,
             Position after,
+            long sinceMillis,
             Runnable onOpen,
             Consumer<Delivery> sink,
             Subscription.@Nullable Shortcut liveSink) {
@@ -505,6 +506,7 @@ public final class Call {
             // It is never answered, so a shutdown must not wait for it.
             markAnswered();
             ended.thenRun(subscription::close);
+            subscription.beginAt(sinceMillis);
             onOpen.run();
             if (liveSink != null) subscription.offerTo(paced(liveSink, slot));
             var stall = new StallWatch(admission.contact(), after);

@@ -130,6 +130,7 @@ final class StoreService {
         call.subscribe(
                 FromWire.query(request.getQuery()),
                 after,
+                request.getSinceMillis(),
                 () -> out.accept(new EventPage(Matches.of(List.of(), false), after, ToWire.uuid(call.history()))),
                 delivery -> PageSplitter.split(delivery.events(), (piece, last) -> {
                     Position through =

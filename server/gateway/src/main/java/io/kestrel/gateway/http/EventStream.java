@@ -6,6 +6,8 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TimeRange;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -34,6 +36,7 @@ final class EventStream {
     static void serve(Request request, Call call, Response response) {
         Query query = request.jsonParameter("query", FromJson::query, Query.ALL);
         ResumePoint point = ResumePoint.of(request, call.numbering());
+        long sinceMillis = request.time("since") instanceof Instant since ? TimeRange.millisFrom(since) : 0;
         boolean progressAsEvents = switch (Objects.requireNonNullElse(request.parameter("progress"), "comments")) {
             case "comments" -> false;
             case "events" -> true;
@@ -46,7 +49,13 @@ final class EventStream {
         };
         UUID history = point.requireValidAt(call);
         var stream = new EventStream(response, history, point, progressAsEvents, wholeAppends);
-        call.subscribe(query, point.after(), stream::open, delivery -> stream.send(delivery, call.appliedTerm()));
+        call.subscribe(
+                query,
+                point.after(),
+                sinceMillis,
+                stream::open,
+                delivery -> stream.send(delivery, call.appliedTerm()),
+                null);
     }
 
     /** An id with no data is no event, but a reader that has had no event yet then names its history when it comes back. */

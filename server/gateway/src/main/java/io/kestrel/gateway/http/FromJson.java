@@ -69,6 +69,8 @@ final class FromJson {
                 "query",
                 "after",
                 "before",
+                "since",
+                "until",
                 "limit",
                 "backwards",
                 "newest",
@@ -82,7 +84,7 @@ final class FromJson {
     static ReadRequest figure(JsonIn in, Selection.Mode figure) {
         var fields = new SelectionFields();
         fields.figure = figure;
-        return read(in, fields, "query", "after", "before", "consistency", "atLeast");
+        return read(in, fields, "query", "after", "before", "since", "until", "consistency", "atLeast");
     }
 
     static Query query(JsonIn in) {
@@ -196,7 +198,7 @@ final class FromJson {
             }
             if (several != null && single.given) {
                 throw in.malformed(
-                        "cannot be used here; with queries, each entry has its own query, after, before, limit and backwards");
+                        "cannot be used here; with queries, each entry has its own query, after, before, since, until, limit and backwards");
             }
         }
         return new ReadRequest(
@@ -208,7 +210,8 @@ final class FromJson {
 
     private static Selection selection(JsonIn in) {
         var fields = new SelectionFields();
-        for (String field : in.fields("query", "after", "before", "limit", "backwards", "count", "sum", "newest"))
+        for (String field :
+                in.fields("query", "after", "before", "since", "until", "limit", "backwards", "count", "sum", "newest"))
             fields.read(field, in);
         return fields.selection();
     }
@@ -272,9 +275,12 @@ final class FromJson {
             given = true;
             Selection s = selection;
             switch (field) {
-                case "query" -> selection = new Selection(query(in), s.after(), s.before(), s.mode(), s.limit());
+                case "query" ->
+                    selection = new Selection(query(in), s.after(), s.before(), s.mode(), s.limit(), s.times());
                 case "after" -> selection = s.after(in.position());
                 case "before" -> selection = s.before(in.position());
+                case "since" -> selection = s.since(in.instant());
+                case "until" -> selection = s.until(in.instant());
                 case "limit" -> selection = s.limit(in.wholeNumber());
                 case "backwards" -> selection = in.flag() ? s.backwards() : s;
                 default -> {
@@ -292,7 +298,13 @@ final class FromJson {
 
         Selection selection() {
             if (figure == null) return selection;
-            return new Selection(selection.query(), selection.after(), selection.before(), figure, Selection.NO_LIMIT);
+            return new Selection(
+                    selection.query(),
+                    selection.after(),
+                    selection.before(),
+                    figure,
+                    Selection.NO_LIMIT,
+                    selection.times());
         }
     }
 }

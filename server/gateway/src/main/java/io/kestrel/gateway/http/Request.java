@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.kestrel.gateway.call.AdmissionControl;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
+import io.kestrel.protocol.text.Times;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -76,6 +79,15 @@ final class Request {
     Position position(String name) {
         String text = raw(name);
         return text == null ? null : Position.of(wholeNumber(name, text));
+    }
+
+    @Nullable
+    Instant time(String name) {
+        try {
+            return parameter(name) instanceof String text ? Times.parse(text) : null;
+        } catch (DateTimeException e) {
+            throw InvalidRequestException.malformed(name, e.getMessage() + ". In a URL, write + as %2B");
+        }
     }
 
     Duration timeout() {

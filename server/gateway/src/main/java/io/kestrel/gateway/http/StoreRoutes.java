@@ -43,7 +43,14 @@ final class StoreRoutes {
                 Route.post("/v1/explain", StoreRoutes::explain).needing(Grant.READ),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
                 Route.get(
-                        "/v1/subscribe", EventStream::serve, "after", "history", "query", "progress", "wholeAppends"));
+                        "/v1/subscribe",
+                        EventStream::serve,
+                        "after",
+                        "since",
+                        "history",
+                        "query",
+                        "progress",
+                        "wholeAppends"));
     }
 
     private static Route figure(String path, Selection.Mode mode) {

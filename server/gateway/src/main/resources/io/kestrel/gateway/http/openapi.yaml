@@ -88,6 +88,8 @@ paths:
                 query: {$ref: "#/components/schemas/Query"}
                 after: {$ref: "#/components/schemas/Cursor"}
                 before: {$ref: "#/components/schemas/Cursor"}
+                since: {$ref: "#/components/schemas/Time"}
+                until: {$ref: "#/components/schemas/Time"}
                 limit: {type: integer, format: int64, minimum: 0}
                 backwards: {type: boolean}
                 newest: {type: boolean, description: Return only the type and position of the newest match.}
@@ -174,6 +176,7 @@ paths:
         refusal is not 503, but a stream that ends after a `retry:` line.
       parameters:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
+        - {name: since, in: query, description: It may lie in the future., schema: {$ref: "#/components/schemas/Time"}}
         - {name: query, in: query, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
         - {name: history, in: query, description: The one that `after` belongs to., schema: {type: string, format: uuid}}
         - {name: progress, in: query, schema: {enum: [comments, events], default: comments}}
@@ -729,6 +732,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
   schemas:
     Position: {type: integer, format: int64, minimum: 0, description: "Events are numbered from 1. A restore or a vouch may give a position to another event."}
+    Time: {type: string, format: date-time, description: "With its offset. A range includes `since` and not `until`, and never splits an append."}
     Cursor: {type: integer, format: int64, minimum: 0, description: "Names one event in every history. Answers give it beside a position. Requests take it, or a position if they name the history. `after` and `before` are exclusive."}
     Name: {type: string, minLength: 1, description: "At most 1,024 bytes of UTF-8."}
     Consistency: {enum: [fresh, any], description: "The default is fresh, unless `atLeast` is given."}
@@ -759,6 +763,8 @@ components:
         query: {$ref: "#/components/schemas/Query"}
         after: {$ref: "#/components/schemas/Cursor"}
         before: {$ref: "#/components/schemas/Cursor"}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
         consistency: {$ref: "#/components/schemas/Consistency"}
         atLeast: {$ref: "#/components/schemas/Cursor"}
     Query:
@@ -948,6 +954,8 @@ components:
         query: {$ref: "#/components/schemas/Query"}
         after: {$ref: "#/components/schemas/Cursor"}
         before: {$ref: "#/components/schemas/Cursor"}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
         limit: {type: integer, format: int64, minimum: 0}
         backwards: {type: boolean}
         count: {type: boolean, description: Return only the number of matches.}

@@ -81,6 +81,11 @@ public final class DroppedEntries {
         return get(ofPosition(position)).batchAt(position);
     }
 
+    /** Where the log's time reaches this one, which the log's start has reached. It needs no fetch. */
+    public Waypoints.Interval intervalReaching(long timestampMillis) {
+        return firstThat(entry -> entry.chain().timestampMillis() >= timestampMillis);
+    }
+
     /** The last entry that takes the chain no further than that head, which lies before the log's start. */
     long lastEntryThrough(ChainHead head) {
         Predicate<Fingerprint> isBeyond = entry -> head.isBefore(entry.chain());

@@ -12,6 +12,11 @@ public interface Snapshot {
 
     Position head();
 
+    /** The same events, selected by positions alone. It spares a long read the search for its times at each page. */
+    default Selection locate(Selection selection, Subscription.PageGate gate) {
+        return selection;
+    }
+
     /** The first page of a selection: bounded in size, and {@code truncated} if more events match. */
     Matches select(Selection selection);
 

@@ -38,6 +38,9 @@ public interface Subscription extends AutoCloseable {
      */
     Delivery next(PageGate gate);
 
+    /** Leaves out the appends before this time, which may lie in the future. It comes before any other call. */
+    void beginAt(long sinceMillis);
+
     /** The node may use it while {@link #next} waits. */
     default void offerTo(Shortcut shortcut) {}
 

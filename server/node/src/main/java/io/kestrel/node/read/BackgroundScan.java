@@ -1,5 +1,7 @@
 package io.kestrel.node.read;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.index.query.TimeLimit;
@@ -39,6 +41,7 @@ final class BackgroundScan {
 
     /** @param requireWanted throws once the reader has gone */
     BackgroundScan(IndexView view, Selection selection, FairPool pool, Runnable requireWanted) {
+        check(selection.times().isAlways(), "a walk goes by positions");
         this.view = view;
         this.selection = selection;
         this.pool = pool;

@@ -15,8 +15,11 @@ import io.kestrel.node.api.Subscription;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures failures) implements Snapshot {
@@ -26,11 +29,31 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
     /** The same after a long search, since the matches that are not read must be searched for again. */
     private static final long SEARCHED_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Each end of a range takes one, or two if it lies between stretches. */
+    private static final int MOST_FETCHES_FOR_TIMES = 4;
+
     private static final long PAUSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     @Override
     public Position head() {
         return Position.of(view.head());
+    }
+
+    @Override
+    public Selection locate(Selection selection, Subscription.PageGate gate) {
+        if (selection.times().isAlways()) return selection;
+        var located = new AtomicReference<>(selection);
+        try {
+            inGate(
+                    onFetch -> gate.read(() -> {
+                        located.set(reader(PAGE_NANOS).with(onFetch).locate(selection));
+                        return Matches.counted(0);
+                    }),
+                    MOST_FETCHES_FOR_TIMES);
+        } catch (RuntimeException failure) {
+            throw failures.explain(failure);
+        }
+        return Objects.requireNonNull(located.get());
     }
 
     @Override
@@ -79,13 +102,19 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
     }
 
     /** A small replica waits for a fetch outside the gate, where it holds up no other stream. */
-    private Matches quickly(Selection selection, Subscription.PageGate gate) {
-        try {
-            return quickly(selection, gate, PageReader.OnFetch.NEVER_WAIT);
-        } catch (FetchPendingException pending) {
-            pending.await();
-            return quickly(selection, gate, PageReader.OnFetch.END_PAGE);
+    private static Matches inGate(Function<PageReader.OnFetch, Matches> read, int mostFetches) {
+        for (int fetches = 0; fetches < mostFetches; fetches++) {
+            try {
+                return read.apply(PageReader.OnFetch.NEVER_WAIT);
+            } catch (FetchPendingException pending) {
+                pending.await();
+            }
         }
+        return read.apply(PageReader.OnFetch.END_PAGE);
+    }
+
+    private Matches quickly(Selection selection, Subscription.PageGate gate) {
+        return inGate(onFetch -> quickly(selection, gate, onFetch), 1);
     }
 
     /** Gives up as soon as the walk turns out long, since it is on a thread that every stream shares. */
@@ -101,7 +130,8 @@ record LogSnapshot(IndexView view, AppliedLog applied, FairPool pool, Failures f
                         : reader(PAGE_NANOS).with(onFetch).select(selection)));
     }
 
-    private Page search(Selection selection, Subscription.PageGate gate, long mostNanos) {
+    private Page search(Selection asked, Subscription.PageGate gate, long mostNanos) {
+        Selection selection = locate(asked, gate);
         try {
             try {
                 return new Page(quickly(selection, gate), null);

@@ -93,7 +93,26 @@ public final class PageReader {
         return this;
     }
 
-    public Matches select(Selection selection) {
+    /** The same events, selected by positions alone. */
+    Selection locate(Selection selection) {
+        if (selection.times().isAlways()) return selection;
+        if (memoryOnly) throw new OutOfTimeException();
+        return new TimeSearch(applied, view.end().chain(), this::timeOfAppendAt).locate(selection);
+    }
+
+    private long timeOfAppendAt(long position) {
+        long end = appendEnd(probe(position), position);
+        return probe(end).timestampMillis(end);
+    }
+
+    private EventBlock probe(long position) {
+        long[] only = {position};
+        if (block == null || !block.holds(position)) endsPage(only, 0, 1, true);
+        return blockFor(only, 0);
+    }
+
+    public Matches select(Selection given) {
+        Selection selection = locate(given);
         long after = selection.after().value();
         long through = Math.min(view.head(), selection.before().value() - 1);
         if (after >= through) return Matches.counted(0);
@@ -120,7 +139,8 @@ public final class PageReader {
     }
 
     /** As {@link #select}, but a walk forwards through the whole log gets blocks as they are stored, where the log has them. */
-    Matches selectBlocks(Selection selection) {
+    Matches selectBlocks(Selection given) {
+        Selection selection = locate(given);
         long after = selection.after().value();
         long through = Math.min(view.head(), selection.before().value() - 1);
         if (selection.mode() != Selection.Mode.FORWARDS || !selection.query().matchesEverything() || after >= through)

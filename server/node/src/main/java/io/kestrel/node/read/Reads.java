@@ -126,6 +126,7 @@ public final class Reads {
         if (read.selections().size() > MOST_POINT_SELECTIONS) return false;
         for (int i = 0; i < read.selections().size(); i++) {
             Selection selection = read.selections().get(i);
+            if (!selection.times().isAlways()) return false;
             List<Query.Item> items = selection.query().items();
             if (items.size() != 1
                     || items.getFirst().tags().size() > 1

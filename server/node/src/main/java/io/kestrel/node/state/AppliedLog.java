@@ -7,8 +7,10 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EventBlock;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.read.Stretch;
+import io.kestrel.log.segment.Waypoints;
 import io.kestrel.model.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -159,6 +161,21 @@ public final class AppliedLog {
         if (!log.isDropped(positions[from]) || recentBatchAt(positions[from]) != null) return null;
         CompletableFuture<Stretch> fetch = log.prefix().entries().fetchEvents(positions, from, to);
         return fetch.state() == Future.State.SUCCESS ? null : fetch;
+    }
+
+    /**
+     * @param earlierThrough every event through here is earlier than the time
+     * @param likelyThrough the last such event is probably no later than here
+     */
+    public record TimeHint(long earlierThrough, long likelyThrough) {}
+
+    /** What a small replica knows of a time with no fetch. A batch's time is never before that of an event in it, or before it. */
+    public TimeHint hintAt(long timestampMillis) {
+        Fingerprint start = log.start();
+        if (start.index() == 0 || start.chain().timestampMillis() < timestampMillis)
+            return new TimeHint(start.chain().position(), Long.MAX_VALUE);
+        Waypoints.Interval dropped = log.prefix().entries().intervalReaching(timestampMillis);
+        return new TimeHint(dropped.before().position(), dropped.last().position());
     }
 
     /** Only for batches through {@link #durableHead()}. */
