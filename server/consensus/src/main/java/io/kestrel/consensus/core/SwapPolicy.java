@@ -30,7 +30,7 @@ final class SwapPolicy {
 
     private final Environment env;
     private final MembershipChanges changes;
-    private final SilenceWatch silence;
+    private final SilentVoters silence;
     private final SwapLimits limits;
 
     /** When this node first knew of each unfinished swap. */
@@ -46,7 +46,7 @@ final class SwapPolicy {
     SwapPolicy(Environment env, PeerPoller poller, MembershipChanges changes) {
         this.env = env;
         this.changes = changes;
-        silence = new SilenceWatch(env, poller);
+        silence = new SilentVoters(env, poller);
         limits = new SwapLimits(env);
     }
 

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * For how long each other voter has been silent. Followers keep count too, so that a change of leader does not start it again.
  * Only time with a leader counts: without one, it may be this node that is cut off.
  */
-final class SilenceWatch {
+final class SilentVoters {
     private final Environment env;
     private final PeerPoller poller;
     private final Map<String, Long> silentNanos = new TreeMap<>();
     private long lookedNanos;
 
-    SilenceWatch(Environment env, PeerPoller poller) {
+    SilentVoters(Environment env, PeerPoller poller) {
         this.env = env;
         this.poller = poller;
         lookedNanos = env.now();
