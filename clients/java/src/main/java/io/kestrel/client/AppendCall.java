@@ -12,6 +12,7 @@ import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.direct.Answer;
@@ -137,6 +138,13 @@ final class AppendCall extends Call<List<AppendResult>> {
     @Override
     protected void addTagsTo(List<String> tags) {
         for (Append member : request.members()) member.events().forEach(event -> tags.addAll(event.tags()));
+    }
+
+    @Override
+    protected void addLimitTagsTo(List<String> tags) {
+        if (mode == TagOrder.Mode.IN_ORDER) return;
+        List<Limit> limits = request.members().get(0).limits();
+        for (int i = 0; i < limits.size(); i++) addTag(limits.get(i), tags);
     }
 
     @Override

@@ -27,7 +27,9 @@ final class CallLimits {
 
     void offer(Task task) {
         if (writes.underWay() + reads.underWay() < mostCalls) {
-            of(task).offer(task);
+            ConcurrencyLimit limit = of(task);
+            if (limit.equals(reads)) writes.noteAnotherCall();
+            limit.offer(task);
         } else {
             String why = "this client already has " + mostCalls + " calls under way";
             task.giveUp(new Refused(why, ConcurrencyLimit.OVERLOADED.retryAfter()));

@@ -22,6 +22,11 @@ record DecisionCalls(ClusterRoute route, AppendCall.Options options) implements 
     }
 
     @Override
+    public boolean keepsOrder() {
+        return options.mode() == TagOrder.Mode.IN_ORDER;
+    }
+
+    @Override
     public void read(Read read, long deadlineNanos, Receiver<ReadResult> receiver) {
         start(new ReadCall.OfEvents(route, read, true, true, deadlineNanos, receiver).withOwnPositions());
     }

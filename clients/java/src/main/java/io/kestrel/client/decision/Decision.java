@@ -180,10 +180,18 @@ public final class Decision<R> {
     void addKnownTagsTo(List<String> tags) {
         for (Fact<?> fact : facts) Task.addTags(fact.selection().query(), tags);
         for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
-            if (bound.limit instanceof Constant<Limit> limit) Task.addTags(limit.value.taken(), tags);
+            // A crowd on a single tag has had its wait by now.
+            if (bound.limit instanceof Constant<Limit> limit && Task.tagOf(limit.value) == null)
+                Task.addTags(limit.value.taken(), tags);
         }
         if (logic instanceof Constant<Verdict<R>> always && always.value instanceof Verdict.Yes<R> yes)
             yes.events().forEach(event -> tags.addAll(event.tags()));
+    }
+
+    void addLimitTagsTo(List<String> tags) {
+        for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
+            if (bound.limit instanceof Constant<Limit> limit) Task.addTag(limit.value, tags);
+        }
     }
 
     int limitCount() {

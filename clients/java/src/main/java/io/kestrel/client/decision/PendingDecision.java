@@ -77,6 +77,11 @@ public final class PendingDecision<R> extends Task {
     }
 
     @Override
+    protected void addLimitTagsTo(List<String> tags) {
+        if (!decision.facts.isEmpty() || !decider.store.keepsOrder()) decision.addLimitTagsTo(tags);
+    }
+
+    @Override
     public void giveUp(@Nullable Refused why) {
         Refused refusal = why == null ? TOO_LATE : why;
         fail(appending ? new Unknown(refusal.reason()) : refusal);

@@ -20,6 +20,11 @@ public interface Store extends Task.Owner {
     /** Answers each selection up to its own limit, and reaches at least what this client has already seen. */
     void read(Read read, long deadlineNanos, Receiver<ReadResult> receiver);
 
+    /** Whether a decision with no facts keeps its place among this client's appends. */
+    default boolean keepsOrder() {
+        return true;
+    }
+
     /** A fresh one. */
     void lookUp(String key, long deadlineNanos, Receiver<KeyLookup> receiver);
 }

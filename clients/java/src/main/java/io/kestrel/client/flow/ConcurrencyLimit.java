@@ -39,6 +39,8 @@ public final class ConcurrencyLimit {
     /** A new leader is slow until its code has been compiled. */
     private static final int PERIODS_OF_GRACE = 16;
 
+    final CrowdLines crowds;
+
     private final boolean shedsExcess;
     private final LongSupplier clock;
     private final FairQueue waiting = new FairQueue();
@@ -87,6 +89,7 @@ public final class ConcurrencyLimit {
         this.periodBeganNanos = reviewedNanos;
         this.keptUpNanos = reviewedNanos;
         this.shedsExcess = shedsExcess;
+        this.crowds = new CrowdLines(this, reviewedNanos);
     }
 
     /** Whether to refuse a new call. Any thread may ask, so that most calls of an overload cost the loop nothing. */
@@ -107,7 +110,7 @@ public final class ConcurrencyLimit {
     }
 
     public boolean hasWaiting() {
-        return !waiting.isEmpty();
+        return !waiting.isEmpty() || crowds.hasWaiting();
     }
 
     public int underWay() {
@@ -119,6 +122,23 @@ public final class ConcurrencyLimit {
         task.limit = this;
         underWay++;
         offeredSinceKeptUp++;
+        if (!crowds.holds(task)) startOrQueue(task);
+    }
+
+    /** The client has a call that is not offered here, and that no crowd should slow. */
+    public void noteAnotherCall() {
+        crowds.noteAnotherCall();
+    }
+
+    int limit() {
+        return limit;
+    }
+
+    long nowNanos() {
+        return clock.getAsLong();
+    }
+
+    void startOrQueue(Task task) {
         if (inFlight < limit && waiting.isEmpty()) {
             start(task);
             return;
@@ -131,6 +151,7 @@ public final class ConcurrencyLimit {
     public void onAnswer(boolean toAppend, long tookNanos) {
         boolean prompt = (toAppend ? appends : reads).add(tookNanos);
         if (prompt && cautiousReviews == 0 && !isCongested() && !waiting.isEmpty()) limit++;
+        crowds.onAnswer(prompt);
     }
 
     /** A node has refused an attempt. Its call will have waited this long, and by the time that it is answered, that is old news. */
@@ -179,6 +200,7 @@ public final class ConcurrencyLimit {
         waiting.forgetServedTags();
         if (shedsExcess && nowNanos - periodBeganNanos >= PERIOD_NANOS) watchForOverload();
         startWaiting();
+        crowds.review(nowNanos);
         return true;
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.client.flow;
 
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
+import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ public abstract class Task {
         void admit(Task task);
     }
 
+    private static final int MOST_LIMIT_TAGS = 8;
+
     public final Owner owner;
 
     /** On the scale of {@link System#nanoTime()}. */
@@ -21,6 +24,9 @@ public abstract class Task {
     /** Set from when it is offered there until it ends. */
     @Nullable
     ConcurrencyLimit limit;
+
+    /** Those in which it counts as in flight. */
+    CrowdLines.Line @Nullable [] lines;
 
     boolean hasPlace;
     int startedAfterReview;
@@ -43,6 +49,22 @@ public abstract class Task {
     /** The tags that it is known to be about. Asked only if it has to wait. */
     protected void addTagsTo(List<String> tags) {}
 
+    /** The tags of its limits, unless it keeps an order among other tasks. It may wait behind a crowd on one of them. */
+    protected void addLimitTagsTo(List<String> tags) {}
+
+    /** Null unless the limit is on a single tag. With a second, as for a fan at a show, it is about a small part of the first. */
+    public static @Nullable String tagOf(Limit limit) {
+        List<Query.Item> items = limit.taken().items();
+        return items.size() == 1 && items.get(0).tags().size() == 1
+                ? items.get(0).tags().get(0)
+                : null;
+    }
+
+    public static void addTag(Limit limit, List<String> tags) {
+        String tag = tagOf(limit);
+        if (tag != null && tags.size() < MOST_LIMIT_TAGS && !tags.contains(tag)) tags.add(tag);
+    }
+
     public static void addTags(Query query, List<String> tags) {
         for (Query.Item item : query.items()) tags.addAll(item.tags());
     }
@@ -62,9 +84,11 @@ public abstract class Task {
 
     /** Lets another task have its place. It goes on without one. */
     public final void releasePlace() {
-        if (!hasPlace || limit == null) return;
+        ConcurrencyLimit offeredTo = limit;
+        if (!hasPlace || offeredTo == null) return;
         hasPlace = false;
-        limit.onReleased(this);
+        offeredTo.onReleased(this);
+        offeredTo.crowds.leave(this);
     }
 
     /** It is over. Returns false if it was already, and so has been answered. */
@@ -77,6 +101,7 @@ public abstract class Task {
         limit = null;
         offeredTo.underWay--;
         if (hasPlace) offeredTo.onReleased(this);
+        offeredTo.crowds.leave(this);
         return first;
     }
 }
