@@ -52,6 +52,9 @@ final class ClusterRoute extends Route {
     private final Map<AppendCall.Options, Decider> deciders =
             new MapMaker().weakValues().makeMap();
 
+    /** It is kept between decisions, with what it has learned of used-up limits. */
+    private volatile @Nullable Decider latestDecider;
+
     ClusterRoute(
             Loop loop,
             AddressList seeds,
@@ -98,8 +101,10 @@ final class ClusterRoute extends Route {
 
     /** Decisions share a read or a group only if their options are the same. */
     Decider decider(AppendCall.Options options) {
-        return deciders.computeIfAbsent(
+        Decider decider = deciders.computeIfAbsent(
                 options, same -> new Decider(new DecisionCalls(this, same), loop::later, loop::inATurnOfItsOwn));
+        if (!decider.equals(latestDecider)) latestDecider = decider;
+        return decider;
     }
 
     /** The limit starts calls that share a tag in their order, so this is where every append gets its place. */

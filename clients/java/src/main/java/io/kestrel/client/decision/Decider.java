@@ -22,6 +22,8 @@ public final class Decider {
     /** The lane whose decisions both read and change each of these. */
     final Map<Fact.Subject, Lane> writers = new HashMap<>();
 
+    final SpentLimits spent = new SpentLimits();
+
     public Decider(Store store, Executor loop, Executor yielding) {
         this.yielding = yielding;
         this.store = store;

@@ -99,7 +99,7 @@ public final class Decision<R> {
     }
 
     /**
-     * Says no, for this reason, if its events would break the limit. Limits are checked in the order given. One that none
+     * Says no, for this reason, if its events would break the limit. If they would break several, it may be any of those. One that none
      * of the events can affect is Invalid, since that is usually a mistyped tag.
      */
     public Decision<R> within(Limit limit, R reason) {
@@ -194,6 +194,23 @@ public final class Decision<R> {
         }
     }
 
+    /** Null if it depends on the facts. */
+    @Nullable
+    Limit knownLimit(int index) {
+        Bound<R> bound = bound(index);
+        return bound != null && bound.limit instanceof Constant<Limit> limit ? limit.value : null;
+    }
+
+    R reasonOfLimit(int index) {
+        return Objects.requireNonNull(bound(index)).reason;
+    }
+
+    private @Nullable Bound<R> bound(int index) {
+        Bound<R> bound = lastBound;
+        while (bound != null && bound.index != index) bound = bound.earlier;
+        return bound;
+    }
+
     int limitCount() {
         return lastBound == null ? 0 : lastBound.index + 1;
     }
@@ -210,11 +227,8 @@ public final class Decision<R> {
     R reasonFor(Declined declined) {
         // It leaves the key open, so it is no final "no".
         if (declined.reason() instanceof StaleReceipt) return null;
-        if (declined.reason() instanceof BrokenLimit broken) {
-            for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
-                if (bound.index == broken.limit()) return bound.reason;
-            }
-        }
+        if (declined.reason() instanceof BrokenLimit broken && bound(broken.limit()) != null)
+            return reasonOfLimit(broken.limit());
         return explanation.apply(declined);
     }
 }

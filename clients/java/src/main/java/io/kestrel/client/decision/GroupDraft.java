@@ -112,6 +112,10 @@ final class GroupDraft implements Facts {
             dataBytes += events.get(i).data().size();
     }
 
+    Append first() {
+        return members.get(0);
+    }
+
     long dataBytes() {
         return dataBytes;
     }

@@ -70,6 +70,9 @@ final class Lane {
     /** The last round only said no. The next probably will too, which takes a fresh read. */
     private boolean expectsNo;
 
+    /** Of this round's lone decision. Its balance is among the readings. */
+    private SpentLimits.@Nullable Suspect suspect;
+
     Lane(Decider decider, PendingDecision<?> first) {
         this.decider = decider;
         queue.add(first);
@@ -111,7 +114,9 @@ final class Lane {
         List<PendingDecision<?>> round = oldest();
         if (!expectsToLose) roundSize = Math.min(ROUND_GROWTH * roundSize, MOST_QUERY_ITEMS);
         List<Selection> selections = selectionsOf(round);
-        boolean fresh = expectsNo;
+        suspect = shared || round.get(0).alone ? null : decider.spent.suspectOf(round.get(0).decision);
+        if (suspect != null) selections = suspect.addedTo(selections);
+        boolean fresh = expectsNo || suspect != null;
         for (int i = 0; i < round.size(); i++) fresh |= round.get(i).needsFreshRead;
 
         if (selections.isEmpty()) decideAndAppend(round, Position.START);
@@ -178,7 +183,7 @@ final class Lane {
             // An invalid read does not say whose fact is at fault, so each then reads for itself.
             @Override
             public void onFailure(Throwable why) {
-                if (why instanceof InvalidRequestException && round.size() > 1)
+                if (why instanceof InvalidRequestException && (round.size() > 1 || suspect != null))
                     round.forEach(call -> call.alone = true);
                 else round.forEach(call -> call.fail(why));
                 endRound();
@@ -201,7 +206,7 @@ final class Lane {
         }
         expectsNo = members.isEmpty();
         expectsToLose = false;
-        if (members.isEmpty() || yieldsToAnotherLane(draft)) {
+        if (members.isEmpty() || isOverItsLimit(members.get(0), draft, freshHead) || yieldsToAnotherLane(draft)) {
             endRound();
             return;
         }
@@ -221,6 +226,14 @@ final class Lane {
                 fail(bug);
             }
         });
+    }
+
+    /** If so, it has been told no. */
+    private boolean isOverItsLimit(PendingDecision<?> only, GroupDraft draft, @Nullable Position freshHead) {
+        if (suspect == null || freshHead == null || !decider.spent.declines(draft.first(), suspect, readings))
+            return false;
+        only.onLimitReached(suspect.index(), freshHead);
+        return true;
     }
 
     /** Counts and types are cheaper to read again than their events are to fetch, unless the same round keeps losing, and has to be quick. */

@@ -4,6 +4,7 @@ import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.BrokenLimit;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
@@ -115,6 +116,11 @@ public final class PendingDecision<R> extends Task {
         });
     }
 
+    /** The fresh read of its facts showed this limit to be used up. */
+    void onLimitReached(int index, Position head) {
+        onNo(decision.reasonOfLimit(index), head);
+    }
+
     /** Any answer to its append but a Conflict. */
     void onAnswer(AppendResult answer) {
         if (answer instanceof Committed committed) finish(new Outcome.Accepted<>(committed, conflicts));
@@ -160,6 +166,8 @@ public final class PendingDecision<R> extends Task {
     }
 
     private void onDeclined(Declined declined) {
+        if (declined.reason() instanceof BrokenLimit broken && !declined.duplicate())
+            decider.spent.note(decision, broken.limit());
         R reason;
         try {
             reason = decision.reasonFor(declined);
