@@ -3,6 +3,7 @@ package io.kestrel.gateway.call;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.gateway.access.Permit;
 import io.kestrel.gateway.access.TokenState;
+import io.kestrel.gateway.crowd.CrowdGate;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Causes;
@@ -82,6 +83,7 @@ public final class AdmissionControl {
     private final CursorGuard cursors;
     private final PagePool pages;
     private final ContactCheck contact;
+    private final CrowdGate crowds;
     private final AtomicLong clients = new AtomicLong();
     private final LongAdder unanswered = new LongAdder();
     private final LongAdder shed = new LongAdder();
@@ -120,6 +122,7 @@ public final class AdmissionControl {
         this.reserve = new MemoryAccount(memory.totalBytes() / RESERVE_PART, 0);
         this.anonymous = newGroups(false);
         this.pages = new PagePool(memory.newGroup(false));
+        this.crowds = new CrowdGate(new CrowdHost(store, unanswered));
         long ownClient = clients.incrementAndGet();
         this.contact = new ContactCheck(
                 () -> store.snapshot(Consistency.FRESH, Caller.within(ownClient, ContactCheck.INTERVAL)));
@@ -220,6 +223,11 @@ public final class AdmissionControl {
     /** How many requests the servers have refused for overload. */
     public long shed() {
         return shed.sum();
+    }
+
+    /** How many appends have waited behind a crowd on their tag. */
+    public long heldInCrowds() {
+        return crowds.held();
     }
 
     public void countShed() {
@@ -325,13 +333,9 @@ public final class AdmissionControl {
                 ReadResult::head);
     }
 
-    /** The store promises that this neither throws nor fails. If it ever does, only Unknown is sure to be true. */
+    /** The one way to the store for every protocol's appends. It never throws. */
     CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
-        try {
-            return store.append(group, caller);
-        } catch (RuntimeException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return crowds.append(group, caller);
     }
 
     public static AppendResult unknownAfter(Throwable failure) {

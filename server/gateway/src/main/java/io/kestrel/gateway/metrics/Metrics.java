@@ -98,6 +98,7 @@ public final class Metrics {
                 "requests_shed",
                 "Requests refused by admission control, since their connection had too much waiting or in flight",
                 admission::shed);
+        counter("crowd_waits", "Appends that waited behind a crowd on their tag", admission::heldInCrowds);
         gauge("rules", "Rules in force", detail("rules.count"));
         registry.getPrometheusRegistry().register(new RuleDeclines(() -> figures));
         gauge("subscriptions", "Open subscriptions", detail("subscriptions"));
