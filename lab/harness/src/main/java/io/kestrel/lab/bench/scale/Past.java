@@ -22,6 +22,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -152,8 +153,7 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
     /** Makes a folder with a log that of one voter, which had applied all of it when it stopped. */
     public void assign(Path folder, String node) {
         DataFolder files = DataFolder.inspect(folder, cluster, node);
-        var history = new UUID(plan.seed(), cluster.hashCode());
-        files.saveIdentity(new Identity(cluster, node, Identity.Stage.FOUNDER, history, founders, false));
+        files.saveIdentity(new Identity(cluster, node, Identity.Stage.FOUNDER, history(), founders, false));
         files.saveVote(new Vote(TERM, node));
         // As founders do. Otherwise limits would be refused until every voter, the absent one too, had shown its
         // release.
@@ -163,6 +163,11 @@ public record Past(String cluster, Map<String, String> founders, OnSalePlan plan
                     new Checkpoint(log.lastIndex(), TERM, Voters.of(founders.keySet()), Map.of(), Map.of()));
         }
         files.adoptLog();
+    }
+
+    /** An id's bits say whether it has a parent, so they cannot be the seed's own. */
+    public UUID history() {
+        return UUID.nameUUIDFromBytes((cluster + "/" + plan.seed()).getBytes(StandardCharsets.UTF_8));
     }
 
     private List<List<EncodedAppend>> makeUp(PastOrders orders, long writeNumber) {

@@ -18,6 +18,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.read.BatchCursor;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.HistoryIds;
 import io.kestrel.tickets.TicketEvents;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -128,6 +129,14 @@ class AgedHistoryTest {
         assertThatThrownBy(() -> history(MODEL, 1).provide(said::add))
                 .hasMessageContaining("neither empty nor an aged history");
         assertThat(precious).exists();
+    }
+
+    /** The low bits of this seed are those of the id of a fork. Clients would wait for ever to hear of its ancestors. */
+    @Test
+    void noSeedMakesThePastLookLikeAFork() {
+        var past = new Past("c", Map.of("n1", "127.0.0.1:1"), plan(0x3EA2798F), 300);
+
+        assertThat(HistoryIds.hasParent(past.history())).isFalse();
     }
 
     private AgedHistory history(AgedModel model, long seed) {
