@@ -13,11 +13,13 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
+import io.kestrel.model.Nack;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.Caller;
+import io.kestrel.node.api.Consumers;
 import io.kestrel.node.delay.ElapsedTime;
 import io.kestrel.node.state.AppliedBatches;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -144,19 +147,33 @@ class MeasuredDelaysTest {
 
     /** A leader sees a consumer's nacks only once it is used, and a step that came before the clock began would count. */
     @Test
-    void theClockBeginsWithTheFormatIfAnUnusedConsumerMayHaveNacks() {
+    void theClockBeginsWithTheFormatIfAnUnusedConsumerHasANack() {
         nodes.format = EntryFormat.EXTENDED_RECORDS;
         nodes.found();
-        ScriptedNode.answerTo(() -> nodes.node(nodes.leader())
-                .store()
-                .consumers()
-                .put(ConsumerDefinition.of("mail", Query.ALL), "key", caller()));
+        Consumers consumers = nodes.node(nodes.leader()).store().consumers();
+        nodes.sellThrough(nodes.leader(), "seat:A1");
+        ScriptedNode.answerTo(() -> consumers.put(ConsumerDefinition.of("mail", Query.ALL), "key", caller()));
+        await(() -> ScriptedNode.answerTo(() -> {
+            List<String> receipts = consumers.receive("mail", 1, Duration.ofMillis(100), caller()).messages().stream()
+                    .map(message -> message.receipt().token())
+                    .toList();
+            return !receipts.isEmpty()
+                    && consumers
+                            .settle("mail", receipts, Nack.failed("down", HOLD), caller())
+                            .isEmpty();
+        }));
 
         WholeNodes.VOTERS.forEach(nodes::stop);
         nodes.format = EntryFormat.ELAPSED_TIME;
         WholeNodes.VOTERS.forEach(nodes::start);
 
         await(() -> loggedMillis(nodes.leader()) > 0);
+        ElapsedTime first = batchesOf(nodes.leader()).stream()
+                .map(ElapsedTime::in)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        assertThat(first.awaitedMillis() - first.millis()).isGreaterThan(HOLD.toMillis());
     }
 
     /** The skipped time is logged before each fault, so all that the faults may add is within the slack. */

@@ -150,6 +150,10 @@ record ConsumerRows(long id) {
                 .min();
     }
 
+    List<Row> firstPages(IndexView view, int most) {
+        return view.rows(part('o'), endOf(part('o')), most);
+    }
+
     static boolean isPage(byte[] key) {
         int kindAt = STATES.length + Long.BYTES;
         return key.length > kindAt

@@ -1,6 +1,7 @@
 package io.kestrel.node.consumer;
 
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.Row;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.node.delay.StoredDelay;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class PageRow {
     private static final int HAS_DELAY = StateChanges.PAGE_POSITIONS;
     private static final int HAS_MEASURED_DELAY = 2 * StateChanges.PAGE_POSITIONS;
+    private static final int MOST_ROWS_SEARCHED = 200;
 
     /** @param offset from the page's start */
     record Message(
@@ -34,9 +36,20 @@ public final class PageRow {
 
     private PageRow() {}
 
-    /** True if there is any consumer, since to find a page could take long. It may read the disk. */
+    /** Whether a page has a delay. Also true if that would take long to find out. It may read the disk. */
     public static boolean mayBeIn(IndexView view) {
-        return ConsumerRows.after("", view) != null;
+        int left = MOST_ROWS_SEARCHED;
+        for (StoredConsumer consumer = ConsumerRows.after("", view);
+                consumer != null;
+                consumer = ConsumerRows.after(consumer.definition().name(), view)) {
+            List<Row> pages = new ConsumerRows(consumer.id()).firstPages(view, left);
+            left -= 1 + pages.size();
+            if (left <= 0) return true;
+            if (pages.stream()
+                    .flatMap(page -> decode(page.value()).stream())
+                    .anyMatch(message -> message.delay != null)) return true;
+        }
+        return false;
     }
 
     /** What any row says in another log that has the same events. */

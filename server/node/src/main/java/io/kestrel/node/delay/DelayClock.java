@@ -4,6 +4,7 @@ import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.ConsumerLimits;
 import io.kestrel.node.delay.previous.Outages;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -77,7 +78,7 @@ public final class DelayClock {
 
     /**
      * @param start the end of the log when the epoch began
-     * @param mayHaveNacks it need not look for them. This clock learns of one only when its consumer is used.
+     * @param mayHaveNacks it may err towards true, which costs a day of readings
      */
     public DelayClock(DelayHost host, ChainHead start, Predicate<IndexView> mayHaveNacks) {
         this.mayHaveNacks = mayHaveNacks;
@@ -90,9 +91,13 @@ public final class DelayClock {
     public boolean load(IndexView view) {
         if (isLoaded || view.end().chain().isBefore(start)) return isLoaded;
         ElapsedTime last = ElapsedTime.in(view);
-        if (last == null && mayHaveNacks.test(view)) mayHaveNacksByTimestamp = true;
+        if (last == null && mayHaveNacks.test(view)) expectNacksByTimestamp();
         load(last, UnmeasuredTime.inherited(view), UnmeasuredTime.forExports(view));
         return true;
+    }
+
+    void expectNacksByTimestamp() {
+        mayHaveNacksByTimestamp = true;
     }
 
     synchronized void load(@Nullable ElapsedTime last, UnmeasuredTime inheritedInLog, UnmeasuredTime forExportsInLog) {
@@ -136,8 +141,13 @@ public final class DelayClock {
         anchor = host.watch().anchorAt(nowMillis);
         reachedAtTipMillis = tip.timestampMillis();
         unindexed.add(new Reached(tip, reachedAtTipMillis));
-        if (!hasFollowUpsPending) return;
-        inherited = inherited.through(tip.position());
+        // Nobody tells this clock of a nack whose consumer goes unused, and exports must hear of the time that is lost
+        // under it.
+        if (mayHaveNacksByTimestamp) awaitedMillis = nowMillis + ConsumerLimits.LONGEST_TIMER.toMillis();
+        boolean awaitsNacks = awaitedMillis != 0;
+        if (awaitsNacks) awaitedMillis += inherited.totalMillis() + TOLERATED_LEAD_MILLIS;
+        if (hasFollowUpsPending) inherited = inherited.through(tip.position());
+        else if (!awaitsNacks) return;
         untoldMillis = inherited.totalMillis() - forExports.totalMillis() + TOLERATED_LEAD_MILLIS;
         wantsToLog = true;
     }

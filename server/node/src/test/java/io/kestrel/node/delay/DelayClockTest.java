@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.node.delay.previous.OutageWatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DelayClockTest {
     private static final ChainHead END = new ChainHead(1, ChainHash.ZERO, 1_000_000);
@@ -66,6 +71,26 @@ class DelayClockTest {
 
         assertThat(clock.leftOf(new StoredDelay(END.timestampMillis(), 60_000, 0)))
                 .isEqualTo(60_000);
+    }
+
+    /** The log stood still for an hour under the nack, and a later import must not count that hour. */
+    @ParameterizedTest(name = "its consumer is used: {0}")
+    @ValueSource(booleans = {false, true})
+    void anExportHearsOfTheTimeThatWasLostUnderAnOldNack(boolean isUsed) {
+        DelayClock clock = loadedClock(() -> EntryFormat.ELAPSED_TIME, false);
+        long nowMillis = END.timestampMillis() + TimeUnit.HOURS.toMillis(1);
+        if (isUsed) clock.leftOf(new StoredDelay(END.timestampMillis(), 60_000, 0));
+        else clock.expectNacksByTimestamp();
+        List<ControlRecord> records = new ArrayList<>();
+
+        clock.measureIfPossible(END, false);
+        clock.endRound(END.position() + 1, nowMillis, false, records::add);
+
+        assertThat(records.stream().map(DelayRow.FOR_EXPORTS::in).filter(Objects::nonNull))
+                .singleElement()
+                .satisfies(row -> assertThat(new UnmeasuredTime(row[0], row[1], row[2])
+                                .measuredDue(END.timestampMillis(), END.timestampMillis() + 60_000))
+                        .isGreaterThanOrEqualTo(nowMillis + 59_000));
     }
 
     @Test
