@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,9 +184,30 @@ public final class Archive {
      * once, since the place may be read-only.
      */
     public void markReplaced() throws IOException {
+        putMark(history().toString());
+    }
+
+    /** The same, once the cluster that took its place has been founded, and so may hold sales that this archive lacks. */
+    public void markSucceededBy(UUID successor) throws IOException {
+        putMark(history() + "." + successor);
+    }
+
+    private void putMark(String name) throws IOException {
         if (kind == Kind.BACKUP) return;
         var marks = new ArchiveObjects(objects.store(), objects.root() + REPLACED, Duration.ZERO);
-        marks.put(CheckedName.of(history().toString()), ByteSource.of(new byte[0]), 0);
+        marks.put(CheckedName.of(name), ByteSource.of(new byte[0]), 0);
+    }
+
+    /** The histories of {@link #markSucceededBy}. */
+    public List<String> successors() throws IOException {
+        return objects.under(REPLACED).list(name -> CheckedName.fieldsOf(name, 1) == null ? null : name).stream()
+                .map(name -> CheckedName.fieldsOf(name, 2) instanceof String[] fields ? fields[1] : null)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    public Kind kind() {
+        return kind;
     }
 
     /** Any mark counts, since the histories that write one archive are one cluster. */

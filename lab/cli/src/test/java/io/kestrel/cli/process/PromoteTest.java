@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
@@ -330,8 +331,36 @@ class PromoteTest extends PromotionFixture {
     }
 
     @Test
-    void anArchiveThatDoesNotSayThatAVouchCarriedItOnStillGivesItsNewerEvents() throws IOException {
-        start(archivingTo(archiveFolder().toString(), options(3).replicas(1)));
+    void anArchiveOfFormat5ThatDoesNotSayThatAVouchCarriedItOnStillGivesItsNewerEvents() throws IOException {
+        Path data = replicaBehindAnArchiveWithoutHistories(
+                options(3).customise(spec -> spec.plusArguments("--max-entry-format", "5")));
+
+        JsonNode outcome = withArchive(data, "--json").succeeded().json();
+
+        assertThat(outcome.path("head").asLong()).isEqualTo(300);
+    }
+
+    /** It may have missed a second vouch, and nothing left in that copy would show it. */
+    @Test
+    void oneThatShowsThatItHasLostItsHistoriesGivesThemOnlyToARestore() throws IOException {
+        Path data = replicaBehindAnArchiveWithoutHistories(options(3));
+
+        assertThat(withArchive(data).endedWith(ExitCode.FAILED).err())
+                .contains("lacks histories/", "kestrel restore", "--through 200");
+
+        CommandRun restore = CommandRun.of(
+                "restore",
+                archiveFolder().toString(),
+                "--data",
+                dir.resolve("all").toString());
+        assertThat(restore.out()).contains("Restored 300 events");
+        JsonNode outcome =
+                withArchive(data, "--through", "200", "--json").succeeded().json();
+        assertThat(outcome.path("head").asLong()).isEqualTo(200);
+    }
+
+    private Path replicaBehindAnArchiveWithoutHistories(ClusterOptions voters) throws IOException {
+        start(archivingTo(archiveFolder().toString(), voters.replicas(1)));
         fill(100);
         LocalNode replica = cluster.node("r4");
         stopCurrent(replica);
@@ -343,10 +372,7 @@ class PromoteTest extends PromotionFixture {
         loseTheRegion();
         for (String list : List.of("/histories", "/-histories"))
             Folders.delete(filesIn(archiveFolder(), list).getFirst());
-
-        JsonNode outcome = withArchive(replica.dataDir(), "--json").succeeded().json();
-
-        assertThat(outcome.path("head").asLong()).isEqualTo(300);
+        return replica.dataDir();
     }
 
     @Test

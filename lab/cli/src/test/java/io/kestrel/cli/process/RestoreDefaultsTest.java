@@ -132,14 +132,41 @@ class RestoreDefaultsTest extends PromotionFixture {
         start(archivingTo(archiveFolder().toString(), options(1)));
         committed(client().append(sale("A1", "ada")));
         loseTheRegion();
-        Path obstacle =
-                Files.createFile(filesIn(archiveFolder(), "/ends/0").getFirst().resolveSibling("-replaced"));
-        restore(archiveFolder().toString(), "restored", "--nodes", "1", "--parent-dead", "--keep-rules");
-        Files.delete(obstacle);
+        restore(archiveFolder().toString(), "earlier", "--nodes", "1", "--parent-dead", "--keep-rules");
+        Path mark = filesIn(archiveFolder(), "/ends/-replaced/").getFirst();
+        Files.delete(mark);
+        Files.createDirectories(mark.resolve("obstacle"));
+        CommandRun restore = CommandRun.of("restore %s --dir %s --nodes 1 --base-port 0 --parent-dead --keep-rules"
+                .formatted(archiveFolder(), dir.resolve("restored"))
+                .split(" "));
+        assertThat(restore.succeeded().err()).contains("could not be noted");
+        Folders.delete(mark);
 
         start(ClusterOptions.in(dir.resolve("restored")).light());
 
         await("the mark", () -> !filesIn(archiveFolder(), "/ends/-replaced/").isEmpty());
+    }
+
+    @Test
+    void anArchiveWhoseSuccessorHasServedIsRestoredAgainOnlyOnPurpose() throws IOException {
+        String archive = archiveFolder().toString();
+        start(archivingTo(archive, options(1)));
+        committed(client().append(sale("A1", "ada")));
+        loseTheRegion();
+        restore(archive, "restored", "--nodes", "1", "--parent-dead", "--keep-rules");
+        restore(archive, "sibling", "--nodes", "1", "--parent-dead", "--keep-rules");
+        start(ClusterOptions.in(dir.resolve("restored")).light());
+        committed(client().append(sale("A2", "ada")));
+        await("the mark", () -> Files.notExists(cluster.node("n1").dataDir().resolve("promoted-archive")));
+        Path again = dir.resolve("again");
+
+        CommandRun refused =
+                CommandRun.of("restore", archive, "--data", again.toString(), "--parent-dead", "--keep-rules");
+
+        assertThat(refused.endedWith(ExitCode.FAILED).err()).contains("restored or promoted before", "--revive");
+        assertThat(again).doesNotExist();
+        restore(archive, "rehearsal", "--nodes", "1");
+        restore(archive, "revived", "--nodes", "1", "--parent-dead", "--keep-rules", "--revive");
     }
 
     /** The restore reads the archive through a second, distant server, which is held up while the cluster sells. */

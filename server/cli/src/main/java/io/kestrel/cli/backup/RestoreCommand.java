@@ -110,6 +110,11 @@ public final class RestoreCommand implements Runnable {
                     "Declare that the cluster that was backed up will never serve again, so that its readers may carry on. Leave it out of a rehearsal.")
     boolean parentDead;
 
+    @Option(
+            names = "--revive",
+            description = "With --parent-dead: go on though another cluster has already taken this archive's place.")
+    boolean revive;
+
     @Mixin
     RulesChoice rulesChoice = new RulesChoice();
 
@@ -152,16 +157,28 @@ public final class RestoreCommand implements Runnable {
                 return;
             }
             Archive archive = Archive.open(store, TIMEOUT);
+            if (parentDead && !revive) requireNoSuccessor(archive);
             List<Path> folders = restore(fromArchive(archive));
             if (parentDead) markReplaced(archive, folders);
         }
     }
 
+    private void requireNoSuccessor(Archive archive) throws IOException {
+        List<String> successors = archive.successors();
+        if (successors.isEmpty()) return;
+        throw new CommandFailure(
+                ExitCode.FAILED,
+                ("%s was restored or promoted before, as history %s, so it lacks all that has been committed since. Nothing was changed. "
+                                + "Restore that cluster's own archive. To give its events up on purpose, stop it, and add --revive.")
+                        .formatted(place, String.join(" and ", successors)));
+    }
+
     private void markReplaced(Archive archive, List<Path> folders) {
+        if (archive.kind() == Archive.Kind.BACKUP) return;
+        for (Path folder : folders) ReplacedArchive.remember(folder, place, archive.history());
         try {
             archive.markReplaced();
         } catch (IOException | UncheckedIOException | ArchiveException failure) {
-            for (Path folder : folders) ReplacedArchive.remember(folder, place, archive.history());
             output.note(
                     "The restore is whole, but could not be noted in %s: %s The new voters will try too. Until then nothing stops old voters that are started again, so move their folders away."
                             .formatted(place, ArchiveException.explain(failure)));

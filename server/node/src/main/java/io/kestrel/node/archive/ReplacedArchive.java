@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Marks the old cluster's archive as replaced, once a promoted cluster has a leader. The promotion itself cannot, since the other
- * founders are promoted with the same archive. So it leaves a file that names the place, and that goes when the mark is made. So does a restore
- * that could not make the mark.
+ * Marks the old cluster's archive as replaced, and by whom, once a promoted or restored cluster has a leader. The command itself
+ * cannot, since the other founders are filled from the same archive. So it leaves a file that names the place, and that goes when the mark
+ * is made.
  */
 public final class ReplacedArchive implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedArchive.class);
@@ -53,29 +53,29 @@ public final class ReplacedArchive implements AutoCloseable {
     }
 
     private long turn() {
-        if (consensus.leader() == null) return BETWEEN_LOOKS.toNanos();
+        if (consensus.leader() == null || !(consensus.history() instanceof UUID own)) return BETWEEN_LOOKS.toNanos();
         try {
             if (fileIn(folder).read().orElse(null) instanceof byte[] note)
-                mark(new String(note, StandardCharsets.UTF_8));
+                mark(new String(note, StandardCharsets.UTF_8), own);
             forget(folder);
             return Loop.UNTIL_SIGNALLED;
         } catch (IOException | RuntimeException failure) {
             if (!hasWarned)
                 LOG.warn(
-                        "The old archive cannot be marked as replaced: {} Move the folders of the old cluster's nodes away, so that none serves or is promoted.",
+                        "The old archive cannot be marked as replaced: {} Move the folders of the old cluster's nodes away, so that none serves or is promoted, and never restore that archive again.",
                         ArchiveException.explain(failure));
             hasWarned = true;
             return BETWEEN_TRIES.toNanos();
         }
     }
 
-    private static void mark(String note) throws IOException {
+    private static void mark(String note, UUID own) throws IOException {
         int space = note.indexOf(' ');
         try (ObjectStore store =
                 ArchiveLocation.parse(note.substring(space + 1)).open()) {
             Archive archive = Archive.open(store, Duration.ZERO);
             // The place may have been emptied, and given to the new cluster.
-            if (archive.history().equals(UUID.fromString(note.substring(0, space)))) archive.markReplaced();
+            if (archive.history().equals(UUID.fromString(note.substring(0, space)))) archive.markSucceededBy(own);
         }
     }
 

@@ -112,12 +112,7 @@ public final class Promotion implements AutoCloseable {
                                 .formatted(folder, held));
             }
             Kinship kinship = archive == null ? new Kinship(false, null) : Kinship.of(archive, replica, log);
-            if (archive != null
-                    && through
-                            > Math.max(
-                                    held,
-                                    archive.log().end().lastListed().chain().position()))
-                archive.requireFinished("promote", held);
+            if (archive != null) requireFitToContinue(archive, held, through);
             LogMender.findDamage(log, swap.log());
             if (archive == null && (lastIndexToReplace(log) > 0 || log.lastIndex() == 0)) {
                 throw new StartupException(
@@ -148,6 +143,16 @@ public final class Promotion implements AutoCloseable {
         if (rewrites) swap.commit();
         Disk.deleteTree(swap.draft());
         return new Outcome(held, finish(parentDead), gaps);
+    }
+
+    private static void requireFitToContinue(Archive archive, long held, long through) throws IOException {
+        long archived = archive.log().end().lastListed().chain().position();
+        if (through > Math.max(held, archived)) archive.requireFinished("promote", held);
+        if (Math.min(through, archived) <= held || !archive.hasLostItsHistories()) return;
+        throw new ArchiveException(
+                ("It lacks histories/ and ends/-histories/, so its events after %d may be of a history that the replica never heard of. "
+                                + "Copy all of it again, use 'kestrel restore', which keeps them, or give them up with 'kestrel promote --through %d'.")
+                        .formatted(held, held));
     }
 
     /**
