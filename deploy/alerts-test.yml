@@ -105,3 +105,26 @@ tests:
             exp_annotations:
               summary: "Rules have declined 2 follow-ups, whose seats may stay held. Retry or dismiss them: see `kestrel follow-up declined`."
       - {alertname: KestrelFollowUpsDeclined, eval_time: 10m, exp_alerts: []}
+
+  - name: spares
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_is_leader{job="kestrel", instance="n1"}', values: 1x20}
+      - {series: 'kestrel_is_leader{job="kestrel", instance="n3"}', values: 0x20}
+      - {series: 'kestrel_spares{job="kestrel", instance="n1"}', values: 1x20}
+      - {series: 'kestrel_spares_ready{job="kestrel", instance="n1"}', values: 0x20}
+      - {series: 'kestrel_spares{job="kestrel", instance="n3"}', values: 1x20}
+      - {series: 'kestrel_spares_ready{job="kestrel", instance="n3"}', values: 0x20}
+      - {series: 'kestrel_undeclared_disks{job="kestrel", instance="n1"}', values: 1x20}
+      - {series: 'kestrel_undeclared_disks{job="kestrel", instance="n3"}', values: 0x20}
+    alert_rule_test:
+      - alertname: KestrelSpareNotReady
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {job: kestrel, severity: ticket}
+            exp_annotations: {summary: "A spare of kestrel could not take a voter's place. 'kestrel member list' shows which."}
+      - alertname: KestrelFormerVotersDisk
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {job: kestrel, severity: ticket}
+            exp_annotations: {summary: "A former voter's disk counts as an old one in kestrel. Empty it, and run 'kestrel member declare-emptied'."}

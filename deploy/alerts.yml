@@ -73,6 +73,20 @@ groups:
         annotations:
           summary: "The read replica {{ $labels.instance }} is {{ $value | humanizeDuration }} behind. A promotion of it could lose that much."
 
+      - alert: KestrelSpareNotReady
+        expr: max by (job) ((kestrel_spares - kestrel_spares_ready) and on (job, instance) kestrel_is_leader == 1) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A spare of {{ $labels.job }} could not take a voter's place. 'kestrel member list' shows which."
+
+      - alert: KestrelFormerVotersDisk
+        expr: max by (job) (kestrel_undeclared_disks) > 0 and max by (job) (kestrel_spares) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A former voter's disk counts as an old one in {{ $labels.job }}. Empty it, and run 'kestrel member declare-emptied'."
+
       - alert: KestrelArchiveFailing
         expr: kestrel_archive_failing == 1
         for: 15m

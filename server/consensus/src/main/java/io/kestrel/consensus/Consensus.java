@@ -12,6 +12,7 @@ import io.kestrel.consensus.seal.Consent;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Vouch;
@@ -246,6 +247,22 @@ public interface Consensus extends AutoCloseable {
     CompletableFuture<Void> replaceVoter(String replaced, String id, String peerAddress);
 
     CompletableFuture<Void> removeVoter(String id);
+
+    /** An operator's word that the disk of this former voter has been emptied or destroyed. */
+    default CompletableFuture<Void> declareEmptied(String id) {
+        return CompletableFuture.failedFuture(
+                InvalidRequestException.malformed("node", "this node is no voter; ask one that is"));
+    }
+
+    /** Whether this node has been a voter, by the entries that it has applied. */
+    default boolean hasVoted() {
+        return false;
+    }
+
+    /** Those that serve as read replicas. Only a voter knows them. */
+    default List<Member> readySpares() {
+        return List.of();
+    }
 
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
     CompletableFuture<Void> transferLeadership(@Nullable String id);

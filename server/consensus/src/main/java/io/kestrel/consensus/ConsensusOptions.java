@@ -1,5 +1,6 @@
 package io.kestrel.consensus;
 
+import io.kestrel.consensus.rejoin.Quorum;
 import io.kestrel.consensus.seal.SealDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
  * @param checkpointInterval bounds how much is applied again after a restart
  * @param seals where this machine keeps the proof that a restarted process has its own disk
  * @param votersAreNamed false if the voters are only a default, as for a node that was added to its cluster
+ * @param replaceAfter how long a voter may be silent before this node, as leader, swaps a spare in; zero for never
  */
 public record ConsensusOptions(
         Path directory,
@@ -27,7 +29,8 @@ public record ConsensusOptions(
         Duration diskStallLimit,
         Duration checkpointInterval,
         SealDirectory seals,
-        boolean votersAreNamed) {
+        boolean votersAreNamed,
+        Duration replaceAfter) {
     public ConsensusOptions {
         voters = Collections.unmodifiableMap(new TreeMap<>(voters));
     }
@@ -41,7 +44,8 @@ public record ConsensusOptions(
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(1),
                 SealDirectory.usual(),
-                true);
+                true,
+                Duration.ofMinutes(5));
     }
 
     public ConsensusOptions withRollbackTolerance(int disks) {
@@ -53,7 +57,8 @@ public record ConsensusOptions(
                 diskStallLimit,
                 checkpointInterval,
                 seals,
-                votersAreNamed);
+                votersAreNamed,
+                replaceAfter);
     }
 
     public ConsensusOptions withElectionTimeout(Duration timeout) {
@@ -65,7 +70,8 @@ public record ConsensusOptions(
                 diskStallLimit,
                 checkpointInterval,
                 seals,
-                votersAreNamed);
+                votersAreNamed,
+                replaceAfter);
     }
 
     public ConsensusOptions withDiskStallLimit(Duration limit) {
@@ -77,12 +83,21 @@ public record ConsensusOptions(
                 limit,
                 checkpointInterval,
                 seals,
-                votersAreNamed);
+                votersAreNamed,
+                replaceAfter);
     }
 
     public ConsensusOptions withCheckpointInterval(Duration interval) {
         return new ConsensusOptions(
-                directory, voters, rollbackTolerance, electionTimeout, diskStallLimit, interval, seals, votersAreNamed);
+                directory,
+                voters,
+                rollbackTolerance,
+                electionTimeout,
+                diskStallLimit,
+                interval,
+                seals,
+                votersAreNamed,
+                replaceAfter);
     }
 
     public ConsensusOptions withSeals(SealDirectory place) {
@@ -94,7 +109,8 @@ public record ConsensusOptions(
                 diskStallLimit,
                 checkpointInterval,
                 place,
-                votersAreNamed);
+                votersAreNamed,
+                replaceAfter);
     }
 
     public ConsensusOptions withVotersNamed(boolean named) {
@@ -106,6 +122,37 @@ public record ConsensusOptions(
                 diskStallLimit,
                 checkpointInterval,
                 seals,
-                named);
+                named,
+                replaceAfter);
+    }
+
+    public ConsensusOptions withVoters(Map<String, String> addresses) {
+        return new ConsensusOptions(
+                directory,
+                addresses,
+                rollbackTolerance,
+                electionTimeout,
+                diskStallLimit,
+                checkpointInterval,
+                seals,
+                votersAreNamed,
+                replaceAfter);
+    }
+
+    public ConsensusOptions withReplaceAfter(Duration silence) {
+        return new ConsensusOptions(
+                directory,
+                voters,
+                rollbackTolerance,
+                electionTimeout,
+                diskStallLimit,
+                checkpointInterval,
+                seals,
+                votersAreNamed,
+                silence);
+    }
+
+    public Quorum quorum() {
+        return rollbackTolerance.isPresent() ? new Quorum(rollbackTolerance.getAsInt()) : Quorum.LARGEST_MINORITY;
     }
 }

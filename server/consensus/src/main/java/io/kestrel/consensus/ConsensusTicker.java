@@ -207,6 +207,7 @@ final class ConsensusTicker implements RaftHost {
             driver.start(started, listener);
             Membership changes = new Membership(context, started, driver);
             changes.serve();
+            SpareCall.serve(context.network(), new SpareOffers(context, folder, log, started, driver), context.pool());
             membership = changes;
             trouble = null;
             raft = started;
@@ -272,6 +273,7 @@ final class ConsensusTicker implements RaftHost {
                         ConsensusServices.BOOTSTRAP,
                         ConsensusServices.RESTORE_IDS,
                         ConsensusServices.HEARTBEAT,
+                        ConsensusServices.SPARE_OFFER,
                         ConsensusServices.MEMBERSHIP)
                 .forEach(context.network()::stopServing);
         context.network().onControlLaneClosed(_ -> {});

@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.Checkpoint;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.MembershipNotes;
 import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
@@ -38,6 +39,7 @@ public record CopiedLog(long afterIndex, Fingerprint last, List<LogEntry> contro
         Map<String, String> addresses = new TreeMap<>(from.addresses());
         Map<String, UnsealedStart> unsealedStarts = new TreeMap<>(from.unsealedStarts());
         Set<String> retired = new TreeSet<>(from.retired());
+        MembershipNotes notes = from.notes();
         List<LogEntry> since = Stream.concat(
                         LongStream.rangeClosed(from.index() + 1, afterIndex).mapToObj(log::entry),
                         controlEntries.stream().filter(entry -> entry.index() > from.index()))
@@ -50,12 +52,16 @@ public record CopiedLog(long afterIndex, Fingerprint last, List<LogEntry> contro
             }
             if (entry.kind() != LogEntry.Kind.BARRIER) continue;
             Barrier barrier = Barrier.parse(entry.payload());
-            if (entry.index() > folder.inheritedIndex()) addresses.putAll(barrier.addresses());
+            if (entry.index() > folder.inheritedIndex()) {
+                addresses.putAll(barrier.addresses());
+                notes = notes.after(barrier);
+            }
             var start = new UnsealedStart(new LogPoint(entry.index(), entry.term()), barrier.boots());
             for (String node : barrier.unsealed()) unsealedStarts.merge(node, start, UnsealedStart::later);
         }
         retired.retainAll(addresses.keySet());
         voters.all().forEach(retired::remove);
-        folder.saveCheckpoint(new Checkpoint(last.index(), last.term(), voters, addresses, unsealedStarts, retired));
+        folder.saveCheckpoint(
+                new Checkpoint(last.index(), last.term(), voters, addresses, unsealedStarts, retired, notes));
     }
 }

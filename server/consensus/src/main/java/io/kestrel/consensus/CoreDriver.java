@@ -6,6 +6,7 @@ import io.kestrel.consensus.core.Heartbeat;
 import io.kestrel.consensus.core.MembershipChange;
 import io.kestrel.consensus.core.PeerPoller;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.SwapStatus;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
@@ -153,6 +154,14 @@ final class CoreDriver {
     /** Why another should lead rather than this node, if there is a reason. */
     Optional<String> impairment() {
         return steps.ask(() -> Optional.ofNullable(core).map(VoterCore::impairment));
+    }
+
+    boolean isAdding(String node) {
+        return steps.ask(() -> core != null && core.isAdding(node));
+    }
+
+    SwapStatus swapStatus() {
+        return steps.ask(() -> core == null ? SwapStatus.NONE : core.swapStatus());
     }
 
     Map<String, PeerStatus> peers() {

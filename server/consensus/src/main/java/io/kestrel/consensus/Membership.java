@@ -4,6 +4,7 @@ import io.kestrel.consensus.core.Completion;
 import io.kestrel.consensus.core.MembershipChange.Command;
 import io.kestrel.consensus.core.MembershipChange.Kind;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.Spare;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.raft.ConsensusServices;
 import io.kestrel.consensus.raft.Raft;
@@ -59,6 +60,7 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
         if (driver.leadingTerm(raft) == 0) throw Raft.unavailable("there is no leader just now");
         if (command.kind() == Kind.ADD) checkAddition(command);
         if (command.kind() == Kind.REMOVE) requireKnown(command.id());
+        if (command.kind() == Kind.DECLARE_EMPTIED) requireNotOnItsDisk(command.id());
         if (!command.replaced().isEmpty()) requireKnown(command.replaced());
         switch (driver.change(command).join()) {
             case Completion.Succeeded _ -> {}
@@ -75,6 +77,26 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
                     + raft.voters().current());
     }
 
+    /** An emptied node that was started again has no entries, since no leader sends it any. */
+    private void requireNotOnItsDisk(String id) {
+        if (!raft.voters().contains(id)
+                && context.addresses().hasVoted(id)
+                && driver.peers().get(id) instanceof PeerStatus running
+                && running.lastEntry().index() > 0)
+            throw invalid(id + " still runs on its disk. Stop it and empty its folder first.");
+    }
+
+    private static void checkSpare(String id, SpareRegistry.Offer offer) {
+        Spare spare = offer.spare();
+        requireSameNode(id, spare.id(), spare.member().peerAddress());
+        if (offer.objection() instanceof String objection) throw invalid(id + " cannot be used: " + objection);
+        if (spare.state() == Spare.State.CATCHING_UP) throw Raft.unavailable("the spare " + id + " is not ready yet");
+    }
+
+    private static void requireSameNode(String meant, String found, String address) {
+        if (!found.equals(meant)) throw invalid("the node at %s is %s, not %s".formatted(address, found, meant));
+    }
+
     private void checkAddition(Command command) {
         String id = command.id();
         String address = command.address();
@@ -87,19 +109,22 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
         }
         // Before the operator is sent to start a node that could never be added.
         if (command.objectionAmong(voters) instanceof String objection) throw invalid(objection);
+        if (context.spares().presentAt(address) instanceof SpareRegistry.Offer offer) {
+            checkSpare(id, offer);
+            return;
+        }
         PeerStatus newcomer = driver.transport()
                 .askStatusAt(address)
                 .exceptionally(failure -> {
                     throw Raft.unavailable(
-                            "%s must be running before it is added, on an empty folder and with this cluster's name (%s)"
+                            "%s must be running before it is added, on an empty folder or as a --spare, and with this cluster's name (%s)"
                                     .formatted(
                                             id,
                                             Objects.requireNonNullElse(failure.getCause(), failure)
                                                     .getMessage()));
                 })
                 .join();
-        if (!newcomer.id().equals(id))
-            throw invalid("the node at %s is %s, not %s".formatted(address, newcomer.id(), id));
+        requireSameNode(id, newcomer.id(), address);
         if (RollbackTolerances.disagreement(
                         driver.status(),
                         List.of(newcomer),

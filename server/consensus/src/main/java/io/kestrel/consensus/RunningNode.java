@@ -3,10 +3,13 @@ package io.kestrel.consensus;
 import io.kestrel.consensus.core.CoreHost;
 import io.kestrel.consensus.core.Health;
 import io.kestrel.consensus.core.PeerStatus;
+import io.kestrel.consensus.core.Spare;
 import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
+import io.kestrel.consensus.rejoin.MembershipNotes;
 import io.kestrel.model.Member;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,6 +106,30 @@ record RunningNode(
                 && network.memberAt(address) instanceof Member heard
                 && heard.isIn(zone)
                 && network.leaderZoneAt(address).equals(zone);
+    }
+
+    @Override
+    public String zoneOf(String voter) {
+        if (voter.equals(context.id())) return context.network().self().zone();
+        return context.addresses().of(voter) instanceof String address
+                        && context.network().memberAt(address) instanceof Member heard
+                ? heard.zone()
+                : "";
+    }
+
+    @Override
+    public List<Spare> spares() {
+        return context.spares().usable();
+    }
+
+    @Override
+    public MembershipNotes membershipNotes() {
+        return context.addresses().notes();
+    }
+
+    @Override
+    public long replaceAfterNanos() {
+        return context.options().replaceAfter().toNanos();
     }
 
     @Override

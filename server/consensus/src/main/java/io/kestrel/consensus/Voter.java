@@ -77,9 +77,7 @@ final class Voter implements Consensus {
         format.learnFrom(log, folder.bootCheckpoint().index());
         Identity identity = folder.identity();
         boolean whole = identity != null && folder.history() != null && !identity.lostData();
-        Quorum quorum = options.rollbackTolerance().isPresent()
-                ? new Quorum(options.rollbackTolerance().getAsInt())
-                : Quorum.LARGEST_MINORITY;
+        Quorum quorum = options.quorum();
         var incarnation =
                 new Incarnation(new SecureRandom().nextLong(), whole ? Standing.UNCONFIRMED : Standing.LOST_DATA);
         context = new VoterContext(
@@ -92,6 +90,7 @@ final class Voter implements Consensus {
                 new Sealer(options.seals(), options.directory()),
                 new LocalVoterState(log, options.diskStallLimit(), new Rejoin<>(id, incarnation, quorum)),
                 new PauseAwareClock(),
+                new SpareRegistry(System::nanoTime),
                 newPool(id));
         context.sealer().onAddress(network.self().peerAddress());
         if (folder.history() == null) context.sealer().onEmptyFolder();
@@ -402,9 +401,24 @@ final class Voter implements Consensus {
         return Stream.of(
                         rejoinWarnings().stream(),
                         zones().warnings().stream(),
+                        spareReport().warnings(),
                         ticker.formatUpgrade().warnings(voters().all()))
                 .flatMap(each -> each)
                 .toList();
+    }
+
+    @Override
+    public boolean hasVoted() {
+        return context.addresses().hasVoted(context.id());
+    }
+
+    @Override
+    public List<Member> readySpares() {
+        return spareReport().ready();
+    }
+
+    private SpareReport spareReport() {
+        return new SpareReport(context, ticker.driver());
     }
 
     private VoterZones zones() {
@@ -448,6 +462,7 @@ final class Voter implements Consensus {
                         .filter(ticker.driver().peers()::containsKey)
                         .toList());
         details.put("zones", zones().details());
+        details.put("spares", spareReport().details());
         details.put("bootIndex", bootIndex());
         details.put("filesSetAside", folder.setAsideAtStart());
         Raft raft = ticker.raft();
@@ -486,6 +501,14 @@ final class Voter implements Consensus {
     @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
         return change(new Command(Kind.TRANSFER, Objects.requireNonNullElse(id, ""), ""));
+    }
+
+    @Override
+    public CompletableFuture<Void> declareEmptied(String id) {
+        if (writableFormat() < SpareOffers.LEAST_FORMAT)
+            return CompletableFuture.failedFuture(
+                    InvalidRequestException.malformed("id", SpareOffers.UPGRADE_IS_UNFINISHED));
+        return change(new Command(Kind.DECLARE_EMPTIED, id, ""));
     }
 
     private CompletableFuture<Void> change(Command command) {

@@ -23,6 +23,7 @@ record VoterContext(
         Sealer sealer,
         LocalVoterState self,
         PauseAwareClock clock,
+        SpareRegistry spares,
         Executor pool) {
     @Nullable
     String addressOf(String node) {

@@ -276,14 +276,6 @@ final class TestNode {
     }
 
     void nameVoters(Map<String, String> addresses) {
-        tuning = usual -> new ConsensusOptions(
-                usual.directory(),
-                addresses,
-                usual.rollbackTolerance(),
-                usual.electionTimeout(),
-                usual.diskStallLimit(),
-                usual.checkpointInterval(),
-                usual.seals(),
-                usual.votersAreNamed());
+        tuning = usual -> usual.withVoters(addresses);
     }
 }

@@ -61,7 +61,7 @@ final class FolderSync {
      */
     static void atStart(NodeConfig config) {
         Path folder = config.folder();
-        if (config.tree().isReadReplica() || config.consensus().seals().hasSealOf(folder)) unlessSyncedHere(folder);
+        if (!config.tree().mayVote() || config.consensus().seals().hasSealOf(folder)) unlessSyncedHere(folder);
         else new FolderSync(folder, new long[0]).sync();
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.ConsensusOptions;
+import io.kestrel.consensus.Invitation;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.FormatFile;
 import io.kestrel.consensus.folder.ImportMark;
@@ -20,6 +21,7 @@ import io.kestrel.node.heal.Healing;
 import io.kestrel.node.heal.Incidents;
 import io.kestrel.node.oldlog.LogKeeper;
 import io.kestrel.node.sample.CallSampler;
+import io.kestrel.node.spare.SpareFolder;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaFile;
 import io.kestrel.node.work.CarrierWatchdog;
@@ -42,7 +44,9 @@ public final class KestrelNode implements AutoCloseable {
         Consensus open(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal);
     }
 
-    private final NodeConfig config;
+    /** Changes once, when a spare becomes a voter. */
+    private volatile NodeConfig config;
+
     private final Ordering ordering;
     private final FolderLock lock;
     private final IncomingIndex incomingIndex;
@@ -65,7 +69,7 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     private KestrelNode(NodeConfig given, Ordering ordering) {
-        this.config = given.withOnFatal(failure -> {
+        this.config = SpareFolder.roleOf(given).withOnFatal(failure -> {
             if (HeapTooSmallException.behind(failure) instanceof HeapTooSmallException small) standDown(small);
             else given.onFatal().accept(failure);
         });
@@ -84,6 +88,7 @@ public final class KestrelNode implements AutoCloseable {
         lock = DiskFullRetry.awaitFor(config.folder(), () -> FolderLock.acquire(config.folder()));
         try {
             FolderSync.atStart(config);
+            SpareFolder.undoUnfinishedJoining(config);
             DiskFullRetry.awaitFor(config.folder(), this::mendRestoreMark);
             synchronized (this) {
                 runtime = assemble(new Restart.None());
@@ -176,6 +181,8 @@ public final class KestrelNode implements AutoCloseable {
             // The log may never reach it now.
             if (!(cause instanceof Restart.SegmentsCopied)) incomingIndex.drop();
             if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
+            if (cause instanceof Restart.Invited(Invitation invitation))
+                config = DiskFullRetry.awaitFor(config.folder(), () -> SpareFolder.join(config, invitation));
             runtime = assemble(cause.after(runtime.consensus()));
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);

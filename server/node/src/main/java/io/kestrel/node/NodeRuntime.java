@@ -42,6 +42,7 @@ import io.kestrel.node.read.Reads;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.salvage.CutSuffixes;
 import io.kestrel.node.sample.CallSampler;
+import io.kestrel.node.spare.SpareDuty;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.Indexer;
@@ -239,6 +240,15 @@ final class NodeRuntime implements AutoCloseable {
                 segments -> restart.accept(new Restart.SegmentsCopied(segments, null))));
         ServingWatch serving = own(new ServingWatch(state, consensus, readIndex, config.onFatal()));
         if (!follows) own(new ColdIndexWatch(state, consensus, network, config.onFatal()));
+        SpareDuty spare = config.tree().spare()
+                ? own(new SpareDuty(
+                        config,
+                        network,
+                        consensus,
+                        state,
+                        healing::isBackedByAMajority,
+                        invitation -> restart.accept(new Restart.Invited(invitation))))
+                : null;
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         var dealing = new Dealer.Host(consensus, state, workers);
         ConsumerMonitor consumers = own(new ConsumerMonitor(state, config.clock()::millis, workers));
@@ -267,6 +277,7 @@ final class NodeRuntime implements AutoCloseable {
                         cuts,
                         disk,
                         keeper,
+                        spare,
                         serving,
                         clock,
                         clockSkew),
@@ -296,6 +307,7 @@ final class NodeRuntime implements AutoCloseable {
         if (archiver != null) archiver.start();
         disk.start();
         if (keeper != null) keeper.start();
+        if (spare != null) spare.start();
         serving.start();
     }
 

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.consensus.CatchUpPromise;
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.Invitation;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.node.copy.VerifiedSegments;
@@ -45,6 +46,9 @@ sealed interface Restart {
     record SkipTo(Fingerprint start) implements Restart {}
 
     record NewHistory(HistoryChange change) implements Restart {}
+
+    /** A spare is to go on as a voter. */
+    record Invited(Invitation invitation) implements Restart {}
 
     /** The voter needs a new boot id, and nothing else. */
     record Forfeited() implements Restart {}

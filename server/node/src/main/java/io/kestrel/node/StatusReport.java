@@ -23,6 +23,7 @@ import io.kestrel.node.heal.Healing;
 import io.kestrel.node.oldlog.LogKeeper;
 import io.kestrel.node.read.Subscriptions;
 import io.kestrel.node.salvage.CutSuffixes;
+import io.kestrel.node.spare.SpareDuty;
 import io.kestrel.node.state.AppliedTerms;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.tree.ReplicaTree;
@@ -30,9 +31,11 @@ import io.kestrel.node.watch.CallCounters;
 import io.kestrel.node.watch.ClockSkewMonitor;
 import io.kestrel.node.watch.ServingWatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,7 @@ record StatusReport(
         CutSuffixes cuts,
         DiskUpkeep disk,
         @Nullable LogKeeper keeper,
+        @Nullable SpareDuty spare,
         ServingWatch serving,
         ClusterClock clock,
         ClockSkewMonitor clockSkew) {
@@ -75,10 +79,18 @@ record StatusReport(
                 consensus.term(),
                 consensus.history(),
                 ready ? waitingFor : withProgress(waitingFor, progress),
-                Stream.concat(consensus.members().stream(), tree.someReplicas().stream())
-                        .toList(),
+                members(),
                 details(progress),
                 lineage == null ? List.of() : terms.ancestorsOf(lineage));
+    }
+
+    /** For a moment, a spare is among the voters too. */
+    private List<Member> members() {
+        Set<String> ids = new HashSet<>();
+        return Stream.of(consensus.members(), tree.someReplicas(), consensus.readySpares())
+                .flatMap(List::stream)
+                .filter(member -> ids.add(member.id()))
+                .toList();
     }
 
     PingResponse ping() {
@@ -124,6 +136,10 @@ record StatusReport(
         if (keeper != null) {
             warnings.addAll(keeper.warnings());
             details.put("localLog", keeper.details());
+        }
+        if (spare != null && spare.isSpare()) {
+            warnings.addAll(spare.warnings());
+            details.put("spare", true);
         }
         // Until then a node does not look at the archive.
         if (archive != null && state.readiness().hasSoundLog()) {

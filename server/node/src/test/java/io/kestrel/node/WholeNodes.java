@@ -90,6 +90,12 @@ final class WholeNodes implements AutoCloseable {
         folders.put(id, newFolder());
     }
 
+    /** It gets an empty disk, and that node's address. */
+    void moveToMachineOf(String id, String former) {
+        addresses.put(id, address(former));
+        folders.put(id, newFolder());
+    }
+
     void start(String id) {
         start(id, Consensus::open);
     }
@@ -144,6 +150,18 @@ final class WholeNodes implements AutoCloseable {
                 id,
                 KestrelNode.start(config(id, ports.freeAddress(), false, folder, Map.of())
                         .withTree(new TreeOptions(List.copyOf(addresses.values()), null, 8, Duration.ZERO, keep))));
+    }
+
+    /** It keeps its address and its disk from one start to the next. */
+    void startSpare(String id) {
+        if (!addresses.containsKey(id)) moveToNewMachine(id);
+        Map<String, String> founders = new TreeMap<>(addresses);
+        founders.keySet().retainAll(VOTERS);
+        var tree = new TreeOptions(List.copyOf(founders.values()), null, 8, Duration.ZERO, null, true);
+        running.put(
+                id,
+                KestrelNode.start(
+                        config(id, address(id), false, disk(id), founders).withTree(tree)));
     }
 
     /** At this voter's address, with its id and the cluster's name. */

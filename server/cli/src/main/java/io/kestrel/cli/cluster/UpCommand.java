@@ -54,6 +54,8 @@ public final class UpCommand implements Callable<Integer> {
     public static final int DEFAULT_BASE_PORT = 50_051;
     private static final int DEFAULT_NODES = 3;
     private static final int MOST_REPLICAS = 1_000;
+    private static final int MOST_SPARES = 10;
+    private static final String REPLACE_AFTER = "--replace-after-seconds";
     private static final Duration STARTUP_LIMIT = Duration.ofMinutes(5);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(500);
 
@@ -64,6 +66,21 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "N", description = "The number of read replicas. Default: 0.")
     @Nullable
     Integer replicas;
+
+    @Option(
+            names = "--spares",
+            paramLabel = "N",
+            description = "The number of spares, each of which can take a voter's place. Default: 0.")
+    @Nullable
+    Integer spares;
+
+    @Option(
+            names = REPLACE_AFTER,
+            paramLabel = "SECONDS",
+            description =
+                    "How long a voter may be silent before a spare takes its place. 0 for never. Default: as before, or else 300.")
+    @Nullable
+    Integer replaceAfterSeconds;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Holds the nodes' data and logs. Default: ./data.")
     Path dir = Path.of(DEFAULT_DIR);
@@ -136,7 +153,40 @@ public final class UpCommand implements Callable<Integer> {
                 .detached(detach)
                 .secure(secure)
                 .inheritingSettings();
-        return options.jvmFlags(fullSpeed ? JvmFlags::trainedForSpeed : JvmFlags::forKeeping);
+        return withSpares(options, resuming).jvmFlags(fullSpeed ? JvmFlags::trainedForSpeed : JvmFlags::forKeeping);
+    }
+
+    private ClusterOptions withSpares(ClusterOptions options, boolean resuming) {
+        int count = Objects.requireNonNullElse(spares, 0);
+        if (count < 0 || count > MOST_SPARES)
+            throw CommandFailure.invalid("--spares must be from 0 to " + MOST_SPARES + ".");
+        if (count > 0 && !resuming && ClusterSize.isFixed(options.nodes()))
+            throw CommandFailure.invalid(
+                    "A cluster of one or two keeps its voters. Give --spares with --nodes 3 or 5.");
+        requireRoomForPorts(options.basePort(), options.nodes() + options.replicas() + count);
+        if (replaceAfterSeconds != null && replaceAfterSeconds < 0)
+            throw CommandFailure.invalid(REPLACE_AFTER + " must be 0 or more.");
+        Optional<String> seconds =
+                Optional.ofNullable(replaceAfterSeconds).map(String::valueOf).or(this::earlierReplaceAfter);
+        return options.spares(count)
+                .customise(spec -> spec.isReplica() || seconds.isEmpty()
+                        ? spec
+                        : spec.plusArguments(REPLACE_AFTER, seconds.get()));
+    }
+
+    private Optional<String> earlierReplaceAfter() {
+        return ClusterFile.readFrom(dir).stream()
+                .flatMap(file -> file.nodes().stream())
+                .flatMap(node -> node.command().stream()
+                        .dropWhile(word -> !word.equals(REPLACE_AFTER))
+                        .skip(1))
+                .findFirst();
+    }
+
+    private static void requireRoomForPorts(int basePort, int nodes) {
+        int highestBase = 65_536 - 3 * nodes;
+        if (basePort < 0 || basePort > highestBase)
+            throw CommandFailure.invalid("--base-port must be from 0 to " + highestBase + ".");
     }
 
     /** A cluster for this command to start, once the numbers that an operator gave have been checked. */
@@ -145,9 +195,7 @@ public final class UpCommand implements Callable<Integer> {
             throw CommandFailure.invalid("--nodes must be from 1 to " + ClusterSize.MOST + ". Use 1, 3 or 5.");
         if (replicas < 0 || replicas > MOST_REPLICAS)
             throw CommandFailure.invalid("--replicas must be from 0 to " + MOST_REPLICAS + ".");
-        int highestBase = 65_536 - 3 * (nodes + replicas);
-        if (basePort < 0 || basePort > highestBase)
-            throw CommandFailure.invalid("--base-port must be from 0 to " + highestBase + ".");
+        requireRoomForPorts(basePort, nodes + replicas);
         return ClusterOptions.in(dir)
                 .nodes(nodes)
                 .replicas(replicas)
@@ -160,7 +208,7 @@ public final class UpCommand implements Callable<Integer> {
         if (!Files.exists(dir)) return;
         try (Stream<Path> entries = Files.list(dir)) {
             // Other files are harmless, but a node's folder means a cluster whose description has been lost.
-            if (entries.noneMatch(entry -> entry.getFileName().toString().matches("[nr][0-9]+"))) return;
+            if (entries.noneMatch(entry -> entry.getFileName().toString().matches("[nrs][0-9]+"))) return;
         } catch (IOException e) {
             throw CommandFailure.invalid(dir + " is no folder that can be read. Choose another with --dir.");
         }
@@ -185,7 +233,15 @@ public final class UpCommand implements Callable<Integer> {
                     "The cluster in %s has %d read replicas. Leave out --replicas to resume it, or choose another folder with --dir."
                             .formatted(dir, earlierReplicas));
         }
-        long earlierVoters = earlier.nodes().size() - earlierReplicas;
+        long earlierSpares = earlier.nodes().stream()
+                .filter(node -> NodeSpec.isSpare(node.id()))
+                .count();
+        if (spares != null && spares != earlierSpares) {
+            throw CommandFailure.invalid(
+                    "The cluster in %s was founded with %d spares. Leave out --spares to resume it, or choose another folder with --dir."
+                            .formatted(dir, earlierSpares));
+        }
+        long earlierVoters = earlier.nodes().size() - earlierReplicas - earlierSpares;
         if (nodes != null && nodes != earlierVoters) {
             throw CommandFailure.invalid(
                     "The cluster in %s has %d nodes. Leave out --nodes to resume it, or choose another folder with --dir."

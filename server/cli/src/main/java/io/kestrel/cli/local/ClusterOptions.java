@@ -19,6 +19,7 @@ public record ClusterOptions(
         Path dir,
         int nodes,
         int replicas,
+        int spares,
         int basePort,
         IntFunction<List<String>> jvmFlags,
         boolean detached,
@@ -33,6 +34,7 @@ public record ClusterOptions(
                 3,
                 0,
                 0,
+                0,
                 JvmFlags::trainedForSpeed,
                 false,
                 false,
@@ -42,22 +44,29 @@ public record ClusterOptions(
 
     public ClusterOptions nodes(int count) {
         return new ClusterOptions(
-                dir, count, replicas, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
+                dir, count, replicas, spares, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
     }
 
     /** Read replicas, besides the voters. They are small nodes. */
     public ClusterOptions replicas(int count) {
         return new ClusterOptions(
-                dir, nodes, count, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
+                dir, nodes, count, spares, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
+    }
+
+    /** They are as large as the voters. */
+    public ClusterOptions spares(int count) {
+        return new ClusterOptions(
+                dir, nodes, replicas, count, basePort, jvmFlags, detached, secure, inheritsSettings, customiser);
     }
 
     public ClusterOptions basePort(int port) {
-        return new ClusterOptions(dir, nodes, replicas, port, jvmFlags, detached, secure, inheritsSettings, customiser);
+        return new ClusterOptions(
+                dir, nodes, replicas, spares, port, jvmFlags, detached, secure, inheritsSettings, customiser);
     }
 
     public ClusterOptions jvmFlags(IntFunction<List<String>> flags) {
         return new ClusterOptions(
-                dir, nodes, replicas, basePort, flags, detached, secure, inheritsSettings, customiser);
+                dir, nodes, replicas, spares, basePort, flags, detached, secure, inheritsSettings, customiser);
     }
 
     /** See {@link JvmFlags#light}. */
@@ -67,17 +76,26 @@ public record ClusterOptions(
 
     public ClusterOptions detached(boolean outliveThisProcess) {
         return new ClusterOptions(
-                dir, nodes, replicas, basePort, jvmFlags, outliveThisProcess, secure, inheritsSettings, customiser);
+                dir,
+                nodes,
+                replicas,
+                spares,
+                basePort,
+                jvmFlags,
+                outliveThisProcess,
+                secure,
+                inheritsSettings,
+                customiser);
     }
 
     public ClusterOptions secure(boolean tlsAndTokens) {
         return new ClusterOptions(
-                dir, nodes, replicas, basePort, jvmFlags, detached, tlsAndTokens, inheritsSettings, customiser);
+                dir, nodes, replicas, spares, basePort, jvmFlags, detached, tlsAndTokens, inheritsSettings, customiser);
     }
 
     /** Only for a cluster that the user has asked for, and keeps. */
     public ClusterOptions inheritingSettings() {
-        return new ClusterOptions(dir, nodes, replicas, basePort, jvmFlags, detached, secure, true, customiser);
+        return new ClusterOptions(dir, nodes, replicas, spares, basePort, jvmFlags, detached, secure, true, customiser);
     }
 
     /** Applied after any earlier customiser. */
@@ -86,6 +104,7 @@ public record ClusterOptions(
                 dir,
                 nodes,
                 replicas,
+                spares,
                 basePort,
                 jvmFlags,
                 detached,

@@ -135,6 +135,8 @@ public final class EarlierFolders {
     }
 
     private static Stream<String> voterIds(ClusterFile file) {
-        return file.nodes().stream().map(ClusterFile.Node::id).filter(id -> !NodeSpec.isReplica(id));
+        return file.nodes().stream()
+                .map(ClusterFile.Node::id)
+                .filter(id -> !NodeSpec.isReplica(id) && !NodeSpec.isSpare(id));
     }
 }

@@ -7,6 +7,7 @@ import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.ClusterId;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.tree.ReplicaFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,7 @@ public final class LocalCluster implements AutoCloseable {
                     .map(node -> node.id() + "=" + node.spec().advertisedPeer())
                     .collect(Collectors.joining(","));
             for (int i = 0; i < options.replicas(); i++) nodes.add(newNode("r", options.nodes() + i));
+            for (int i = 0; i < options.spares(); i++) nodes.add(newNode("s", nodes.size()));
         }
     }
 
@@ -119,8 +122,15 @@ public final class LocalCluster implements AutoCloseable {
         return List.copyOf(nodes);
     }
 
+    /** With those that have been removed, and the spares that have joined. */
     public List<LocalNode> voters() {
-        return nodes.stream().filter(node -> !node.spec().isReplica()).toList();
+        return nodes.stream().filter(LocalCluster::hasAVotersFolder).toList();
+    }
+
+    private static boolean hasAVotersFolder(LocalNode node) {
+        return node.spec().isSpare()
+                ? ReplicaFile.isOfAVoter(node.dataDir())
+                : !node.spec().isReplica();
     }
 
     public List<LocalNode> replicas() {
@@ -218,7 +228,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** By the word of a ready voter. The leader may be one that was added from outside the folder. */
     public boolean isRemoved(LocalNode node) {
-        return !node.spec().isReplica()
+        return hasAVotersFolder(node)
                 && voters().stream()
                         .flatMap(voter -> voter.status().stream())
                         .filter(NodeStatus::ready)
@@ -251,23 +261,31 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public List<LocalNode> followers() {
-        return allBut(leader()).stream()
-                .filter(node -> !node.spec().isReplica())
-                .toList();
+        return allBut(leader()).stream().filter(LocalCluster::hasAVotersFolder).toList();
     }
 
     /** Starts one more node on an empty disk. It waits until it is made a member. */
     public LocalNode addNode() {
+        return add("n", spec -> spec);
+    }
+
+    /** Starts one more spare, on an empty disk. */
+    public LocalNode addSpare(UnaryOperator<NodeSpec> change) {
+        return add("s", change);
+    }
+
+    private LocalNode add(String prefix, UnaryOperator<NodeSpec> change) {
         LocalNode node;
         synchronized (this) {
             node = newNode(
-                    "n",
+                    prefix,
                     nodes.stream()
                             .mapToInt(other -> other.spec().number())
                             .max()
                             .orElse(0));
             nodes.add(node);
         }
+        node.reconfigure(change);
         node.start();
         return node;
     }
@@ -372,7 +390,7 @@ public final class LocalCluster implements AutoCloseable {
                 address(3 * index),
                 address(3 * index + 1),
                 address(3 * index + 2),
-                options.nodes());
+                options.nodes() + options.spares());
     }
 
     private LocalNode newNode(String id, String grpc, String http, String peer, int clusterSize) {

@@ -43,13 +43,22 @@ public record NodeSpec(
         arguments = List.copyOf(arguments);
     }
 
-    /** Voters are n1, n2 and so on. Read replicas go on counting, as r4, r5. */
+    /** Voters are n1, n2 and so on. Read replicas go on counting, as r4, r5, and then spares, as s6. */
     public static boolean isReplica(String id) {
         return id.startsWith("r");
     }
 
     public boolean isReplica() {
         return isReplica(id);
+    }
+
+    /** It keeps its id and its command when it becomes a voter. */
+    public static boolean isSpare(String id) {
+        return id.startsWith("s");
+    }
+
+    public boolean isSpare() {
+        return isSpare(id);
     }
 
     /** The 3 of {@code n3}. */
@@ -115,6 +124,7 @@ public record NodeSpec(
         if (!advertisedPeer.equals(peer)) command.addAll(List.of("--advertise-peer", advertisedPeer));
         command.addAll(
                 isReplica() ? List.of("--replica-of", voters.replaceAll("[^,=]*=", "")) : List.of("--voters", voters));
+        if (isSpare()) command.add("--spare");
         command.addAll(arguments);
         return List.copyOf(command);
     }

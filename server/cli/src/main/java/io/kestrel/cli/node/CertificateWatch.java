@@ -5,7 +5,6 @@ import io.kestrel.consensus.peer.CertificateRole;
 import io.kestrel.consensus.peer.MutualTls;
 import io.kestrel.consensus.peer.NodeCertificate;
 import io.kestrel.gateway.access.ServerTls;
-import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -58,8 +57,9 @@ final class CertificateWatch {
         return watch;
     }
 
-    void useFor(Member self) {
-        votes = self.voter();
+    /** @param mayVote true of a spare too */
+    void useFor(boolean mayVote) {
+        votes = mayVote;
         CertificateRole role = forPeers.ownRole();
         requireFit(role);
         if (!votes && role != CertificateRole.REPLICA)
@@ -73,7 +73,7 @@ final class CertificateWatch {
         // A renewal that left the role out would take the votes of all voters at once.
         if (role == CertificateRole.REPLICA || forPeers.ownRole() == CertificateRole.VOTER)
             throw new StartupException(
-                    "The certificate in %s %s, and this node is a voter. Make it one with 'kestrel certs --voter'."
+                    "The certificate in %s %s, and this node is a voter or a spare. Make it one with 'kestrel certs --voter'."
                             .formatted(
                                     dir,
                                     role == CertificateRole.REPLICA

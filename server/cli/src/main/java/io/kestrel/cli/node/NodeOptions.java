@@ -105,6 +105,21 @@ final class NodeOptions {
     @Nullable
     List<String> replicaOf;
 
+    @Option(
+            names = "--spare",
+            fallbackValue = "true",
+            description =
+                    "Makes this a whole read replica that can take a voter's place. Give it a voter's certificate and settings, and --voters or --replica-of. It keeps this flag once it votes.")
+    boolean spare;
+
+    @Option(
+            names = "--replace-after-seconds",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a voter may be silent before the leader gives its place to a spare. 0 leaves that to 'kestrel member replace'. Default: 300.")
+    @Nullable
+    Integer replaceAfterSeconds;
+
     // Spares a read replica the disk for the old log. Off because a read of an older event then takes a fetch, and
     // fails
     // while the archive and the voters are all away. Turn it on for a fleet. See journal/small-replicas.md.
@@ -225,11 +240,11 @@ final class NodeOptions {
                 self.toString(),
                 reachable(advertisedGrpc, grpc, self),
                 reachable(advertisedHttp, http, self),
-                replicaOf == null,
+                replicaOf == null && !spare,
                 zoneName("--zone", zone));
         return NodeConfig.of(
                         PeerOptions.of(cluster, member, peer.toString())
-                                .withSockets(security.peerSockets(cluster, member))
+                                .withSockets(security.peerSockets(cluster, member.voter() || spare))
                                 .withLeaderZone(zoneName("--leader-zone", leaderZone))
                                 .withVersions(Versions.CURRENT.readingUpTo(heldFormat())),
                         consensus(self))
@@ -258,15 +273,26 @@ final class NodeOptions {
     private TreeOptions tree() {
         AddressList members = replicaOf == null ? null : Address.parseList("--replica-of", replicaOf);
         return new TreeOptions(
-                members == null ? List.of() : members.addresses(),
+                members != null ? members.addresses() : spare ? otherVoters() : List.of(),
                 members == null ? null : members.cluster(),
                 atLeast(1, "--fan-out", fanOut),
                 Duration.ofMillis(atLeast(0, "--feed-pace-ms", feedPaceMillis)),
-                keptLog());
+                keptLog(),
+                spare);
+    }
+
+    private List<String> otherVoters() {
+        Map<String, Address> others = new TreeMap<>(Objects.requireNonNullElse(voters, Map.of()));
+        others.remove(id);
+        if (others.isEmpty())
+            throw CommandFailure.invalid(
+                    "A spare must be told where its cluster is. Give it --voters, or --replica-of.");
+        return others.values().stream().map(Address::toString).toList();
     }
 
     private @Nullable KeepLocal keptLog() {
         if (keepLocal == null) return null;
+        if (spare) throw CommandFailure.invalid("A spare keeps the whole log. Leave out --keep-local, or --spare.");
         if (replicaOf == null)
             throw CommandFailure.invalid(
                     "A voter keeps the whole log. Leave out --keep-local, or make this a read replica with --replica-of.");
@@ -277,14 +303,11 @@ final class NodeOptions {
     }
 
     private ConsensusOptions consensus(Address self) {
-        if (replicaOf != null) {
+        if (replicaOf != null && !spare) {
             if (voters != null)
                 throw CommandFailure.invalid(
                         "A read replica learns who votes by itself. Leave out --voters, or --replica-of.");
-            // Until it has learnt the voters, it repairs its log from the members that it was given.
-            Map<String, String> members = new TreeMap<>();
-            tree().replicaOf().forEach(address -> members.put(address, address));
-            return ConsensusOptions.of(data.toAbsolutePath(), members);
+            return ConsensusOptions.of(data.toAbsolutePath(), givenMembers());
         }
         Map<String, String> founders = new TreeMap<>();
         Objects.requireNonNullElse(voters, Map.of(id, self)).forEach((voter, address) -> {
@@ -295,6 +318,10 @@ final class NodeOptions {
         });
         ConsensusOptions options =
                 ConsensusOptions.of(data.toAbsolutePath(), founders).withVotersNamed(voters != null);
+        if (spare && voters == null) options = options.withVoters(givenMembers());
+        if (replaceAfterSeconds != null)
+            options = options.withReplaceAfter(
+                    Duration.ofSeconds(atLeast(0, "--replace-after-seconds", replaceAfterSeconds)));
         if (sealDirectory != null) options = options.withSeals(new SealDirectory(sealDirectory.toAbsolutePath()));
         if (rollbackTolerance != null)
             options = options.withRollbackTolerance(atLeast(0, "--rollback-tolerance", rollbackTolerance));
@@ -303,6 +330,13 @@ final class NodeOptions {
                     Duration.ofMillis(atLeast(100, "--election-timeout-ms", electionTimeoutMillis)));
         }
         return options;
+    }
+
+    /** Until a read replica has learnt the voters, it repairs its log from the members that it was given. */
+    private Map<String, String> givenMembers() {
+        Map<String, String> members = new TreeMap<>();
+        tree().replicaOf().forEach(address -> members.put(address, address));
+        return members;
     }
 
     private Address peerAddress() {

@@ -5,7 +5,6 @@ import io.kestrel.cli.common.CommandFailure;
 import io.kestrel.consensus.peer.Sockets;
 import io.kestrel.gateway.GatewayOptions;
 import io.kestrel.gateway.access.TokenWatch;
-import io.kestrel.model.Member;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,10 +77,10 @@ final class SecurityOptions {
         }
     }
 
-    Sockets peerSockets(String cluster, Member self) {
+    Sockets peerSockets(String cluster, boolean mayVote) {
         if (tls == null) return Sockets.PLAIN;
         CertificateWatch own = certificate(tls, cluster);
-        own.useFor(self);
+        own.useFor(mayVote);
         return own.forPeers;
     }
 

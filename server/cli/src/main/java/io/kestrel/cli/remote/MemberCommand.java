@@ -1,6 +1,7 @@
 package io.kestrel.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -37,12 +38,12 @@ import picocli.CommandLine.Parameters;
           kestrel member transfer-leader n3""")
 public final class MemberCommand {
     private static final String START_FIRST =
-            "Start the new node first, on an empty folder, with the same --cluster as the others.";
+            "Start the new node first, on an empty folder or as a --spare, with the same --cluster as the others.";
 
     @Command(
             name = "list",
             sortOptions = false,
-            description = "Show the voters, and each read replica's parent, depth and lag in events.")
+            description = "Show the voters, the spares, and each read replica's parent, depth and lag in events.")
     void list(@Mixin ConnectOptions connection, @Mixin Output output) {
         ClusterProbe probe = ClusterProbe.ofOneCluster(connection);
         output.result(() -> describe(probe), () -> toJson(probe));
@@ -191,7 +192,8 @@ public final class MemberCommand {
                     member.grpcAddress(),
                     member.httpAddress());
         }
-        if (probe.replicas().isEmpty()) return table.toString();
+        String voters = table + SpareTable.of(probe).describe();
+        if (probe.replicas().isEmpty()) return voters;
         var replicas = new Table("REPLICA", "STATE", "GRPC", "PARENT", "DEPTH", "LAG");
         for (NodeStatus status : probe.replicas()) {
             TreeStatus place = TreeStatus.of(status);
@@ -203,7 +205,7 @@ public final class MemberCommand {
                     place.depth(),
                     probe.lagOf(status));
         }
-        return table + "\n\n" + replicas;
+        return voters + "\n\n" + replicas;
     }
 
     private static JsonNode toJson(ClusterProbe probe) {
@@ -218,6 +220,7 @@ public final class MemberCommand {
                     .put("grpc", member.grpcAddress())
                     .put("http", member.httpAddress());
         }
+        json.set("spares", new ObjectMapper().valueToTree(SpareTable.of(probe).spares()));
         ArrayNode replicas = json.putArray("replicas");
         for (NodeStatus status : probe.replicas()) {
             TreeStatus place = TreeStatus.of(status);

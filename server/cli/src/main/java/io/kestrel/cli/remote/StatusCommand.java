@@ -79,6 +79,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 "-")));
         for (String id : notHeardFrom(probe)) table.add(id, "?", "not heard from", "no", "-", "-", "-", "-");
         return table
+                + SpareTable.of(probe).describe()
                 + zones(probe)
                 + probe.bestInformed().map(StatusCommand::followUps).orElse("")
                 + probe.addressList().map(list -> "\n\nConnect with " + list).orElse("")

@@ -1,6 +1,7 @@
 package io.kestrel.consensus.folder;
 
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.MembershipNotes;
 import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
 import io.kestrel.consensus.wire.Decoder;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
  * @param addresses those of the voters that were added since the founding
  * @param unsealedStarts for each node, the last barrier which said that it started with no valid seal
  * @param retired the nodes that were added, voted and were removed. Their ids are never used again.
+ * @param notes none before entry format 6
  */
 public record Checkpoint(
         long index,
@@ -25,7 +27,8 @@ public record Checkpoint(
         Voters voters,
         Map<String, String> addresses,
         Map<String, UnsealedStart> unsealedStarts,
-        Set<String> retired) {
+        Set<String> retired,
+        MembershipNotes notes) {
     public static final Checkpoint START = new Checkpoint(0, 0, Voters.NONE, Map.of(), Map.of());
 
     /** 1 had the boots alone, and was in no release. */
@@ -34,13 +37,24 @@ public record Checkpoint(
     /** Comes where a node's id would among the boots, and is no id. An earlier release passes over what it does not know there. */
     private static final String RETIRED = "retired:";
 
+    /** The same, before {@code name=value}. */
+    private static final String NOTE = "note:";
+
     public Checkpoint(
             long index,
             long term,
             Voters voters,
             Map<String, String> addresses,
             Map<String, UnsealedStart> unsealedStarts) {
-        this(index, term, voters, addresses, unsealedStarts, Set.of());
+        this(index, term, voters, addresses, unsealedStarts, Set.of(), MembershipNotes.NONE);
+    }
+
+    public byte[] toBytes() {
+        return writeTo(new Encoder()).toBytes();
+    }
+
+    public static Checkpoint parse(byte[] bytes) {
+        return readFrom(new Decoder(bytes));
     }
 
     Encoder writeTo(Encoder out) {
@@ -55,6 +69,8 @@ public record Checkpoint(
                 start.before().getOrDefault(boot, LogPoint.START).writeTo(out.number(boot));
         });
         new TreeSet<>(retired).forEach(node -> out.text(RETIRED + node).number(0));
+        notes.byName()
+                .forEach((name, value) -> out.text(NOTE + name + '=' + value).number(0));
         return out;
     }
 
@@ -62,13 +78,26 @@ public record Checkpoint(
     Checkpoint withoutStartsAfter(LogPoint base) {
         Map<String, UnsealedStart> kept = new TreeMap<>(unsealedStarts);
         kept.values().removeIf(start -> start.at().isAfter(base));
-        return new Checkpoint(index, term, voters, addresses, kept, retired);
+        return new Checkpoint(index, term, voters, addresses, kept, retired, notes);
     }
 
     static Checkpoint readFrom(Decoder in) {
         Set<String> retired = new TreeSet<>();
+        Map<String, String> notes = new TreeMap<>();
+        Consumer<String> onName = name -> {
+            int equals = name.indexOf('=');
+            if (name.startsWith(RETIRED)) retired.add(name.substring(RETIRED.length()));
+            if (name.startsWith(NOTE) && equals > 0)
+                notes.put(name.substring(NOTE.length(), equals), name.substring(equals + 1));
+        };
         return new Checkpoint(
-                in.number(), in.number(), Voters.readFrom(in), in.textMap(), readStarts(in, retired::add), retired);
+                in.number(),
+                in.number(),
+                Voters.readFrom(in),
+                in.textMap(),
+                readStarts(in, onName),
+                retired,
+                new MembershipNotes(notes));
     }
 
     /** Whether these bytes end where the boots would begin. */
@@ -84,12 +113,12 @@ public record Checkpoint(
         return starts;
     }
 
-    private static Map<String, UnsealedStart> readStarts(Decoder in, Consumer<String> onRetired) {
+    private static Map<String, UnsealedStart> readStarts(Decoder in, Consumer<String> onName) {
         Map<String, UnsealedStart> starts = readStartsWithoutBoots(in);
         if (!in.hasMore() || in.number() != BOOTS_VERSION) return starts;
         while (in.hasMore()) {
             String node = in.text();
-            if (node.startsWith(RETIRED)) onRetired.accept(node.substring(RETIRED.length()));
+            onName.accept(node);
             Set<Long> boots = new HashSet<>();
             Map<Long, LogPoint> before = new TreeMap<>();
             for (long left = in.number(); left > 0; left--) {

@@ -190,6 +190,25 @@ public final class DataFolder {
         Disk.syncDirectory(directory);
     }
 
+    /** Only reads. Whether the folder has a voter's files, which say that it joined as one that lost data and has promised nothing. */
+    public static boolean hasOnlyBegunToJoin(Path directory) {
+        var folder = new DataFolder(directory);
+        return folder.identity instanceof Identity known
+                && known.stage() == Identity.Stage.JOINED
+                && known.lostData()
+                && folder.voteAsFound().term() == 0;
+    }
+
+    /** Removes the files of such a folder. The identity goes last, so that this can be repeated. */
+    public static void undoJoining(Path directory) {
+        check(hasOnlyBegunToJoin(directory), "a voter's promises cannot be undone");
+        List.of(new OwnedMark(directory.resolve("log")).file(), logOwnerIn(directory))
+                .forEach(DataFolder::remove);
+        Stream.of("checkpoint-a", "checkpoint-b", "vote", "vote-copy", "lineage", "lineage-left", "identity")
+                .map(directory::resolve)
+                .forEach(DataFolder::remove);
+    }
+
     /** Chooses the checkpoint to start from, and works out whether the node has lost anything that it promised to keep. */
     public void recover(SegmentLog log) {
         List<StoredFile<?>> unusable =

@@ -42,6 +42,19 @@ public record PeerOptions(
                 ReplicaRights.NONE);
     }
 
+    public PeerOptions withSelf(Member member) {
+        return new PeerOptions(
+                cluster,
+                member,
+                listenAddress,
+                maxQueuedBytes,
+                silenceLimit,
+                sockets,
+                versions,
+                leaderZone,
+                replicaRights);
+    }
+
     public PeerOptions withMaxQueuedBytes(int bytes) {
         return new PeerOptions(
                 cluster, self, listenAddress, bytes, silenceLimit, sockets, versions, leaderZone, replicaRights);

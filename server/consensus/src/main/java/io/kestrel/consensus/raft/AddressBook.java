@@ -2,13 +2,16 @@ package io.kestrel.consensus.raft;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.rejoin.Barrier;
+import io.kestrel.consensus.rejoin.MembershipNotes;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public final class AddressBook {
     private final Set<String> everVoters = ConcurrentHashMap.newKeySet();
     private volatile Map<String, String> founders = Map.of();
 
+    private final AtomicReference<MembershipNotes> notes = new AtomicReference<>(MembershipNotes.NONE);
     private volatile LongSupplier inheritedIndex = () -> 0;
 
     public AddressBook(Map<String, String> configured, Map<String, String> added) {
@@ -86,7 +90,18 @@ public final class AddressBook {
     }
 
     void learn(Barrier barrier, long index) {
-        if (index > inheritedIndex.getAsLong()) added.putAll(barrier.addresses());
+        if (index <= inheritedIndex.getAsLong()) return;
+        added.putAll(barrier.addresses());
+        notes.updateAndGet(known -> known.after(barrier));
+    }
+
+    /** From a checkpoint, before any later entry. */
+    void learnNotes(MembershipNotes stored) {
+        notes.set(stored);
+    }
+
+    public MembershipNotes notes() {
+        return Objects.requireNonNull(notes.get());
     }
 
     public Map<String, String> added() {

@@ -25,5 +25,8 @@ public final class ConsensusServices {
 
     public static final int KEPT_BATCHES = 15;
 
+    /** See {@code spare.proto}. The low numbers are used up, so further ones count down from the highest. */
+    public static final int SPARE_OFFER = 255;
+
     private ConsensusServices() {}
 }

@@ -126,6 +126,7 @@ public final class Raft {
         checkpoint.unsealedStarts().forEach(rejoin::onUnsealedStart);
         addresses.learnVoters(checkpoint.voters().all(), checkpoint.index());
         addresses.learnVoters(checkpoint.retired(), checkpoint.index());
+        addresses.learnNotes(checkpoint.notes());
         storage.readAfter(checkpoint);
         if (folder.lineage() instanceof Lineage lineage) raftHost.sealer().onLineage(lineage);
         LogPoint sealedAt = raftHost.sealer().start(identity, folder.bootVote(), log, folder::recall);
@@ -296,7 +297,8 @@ public final class Raft {
                 voters,
                 addresses.added(),
                 rejoin.unsealedStarts(),
-                addresses.retiredFrom(voters));
+                addresses.retiredFrom(voters),
+                addresses.notes());
     }
 
     public void propose(long term, byte[] batch, Runnable onDropped) {

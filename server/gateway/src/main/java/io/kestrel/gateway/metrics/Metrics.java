@@ -51,6 +51,7 @@ public final class Metrics {
         addTraffic();
         addStages();
         addReplication();
+        addSpares();
         addDiskAndHealing();
         addArchive();
         if (figures.find("localLog") != null) addLocalLog();
@@ -146,6 +147,28 @@ public final class Metrics {
                 "replica_lag_seconds",
                 "How long ago a read replica last held every commit",
                 () -> figures.number("tree.stalenessMillis") / 1000);
+    }
+
+    /** A read replica knows of none. */
+    private void addSpares() {
+        gauge(
+                "spares",
+                "Spares that this voter has heard from in the last hour",
+                () -> listed("spares.nodes").size());
+        gauge(
+                "spares_ready",
+                "Those that could take a voter's place now",
+                () -> listed("spares.nodes").stream()
+                        .filter(each -> each instanceof Map<?, ?> spare && "ready".equals(spare.get("state")))
+                        .count());
+        gauge(
+                "undeclared_disks",
+                "Former voters whose disks count as old among five, until an operator declares them emptied",
+                () -> listed("spares.undeclaredDisks").size());
+    }
+
+    private List<?> listed(String path) {
+        return figures.find(path) instanceof List<?> all ? all : List.of();
     }
 
     private void addDiskAndHealing() {

@@ -2,9 +2,12 @@ package io.kestrel.node.config;
 
 import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.consensus.peer.PeerOptions;
+import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,18 @@ public record NodeConfig(
 
     public Path folder() {
         return consensus.directory();
+    }
+
+    /** What a spare runs as once it has joined. If it was given no voters by id, it is like any node that was added. */
+    public NodeConfig asVoter() {
+        Member self = peer.self();
+        var voter = new Member(id(), self.peerAddress(), self.grpcAddress(), self.httpAddress(), true, self.zone());
+        return withPeer(peer.withSelf(voter))
+                .withTree(new TreeOptions(List.of(), null, tree.fanOut(), tree.pace(), null, true))
+                .withConsensus(
+                        consensus.votersAreNamed()
+                                ? consensus
+                                : consensus.withVoters(Map.of(id(), self.peerAddress())));
     }
 
     public NodeConfig withConsensus(ConsensusOptions options) {

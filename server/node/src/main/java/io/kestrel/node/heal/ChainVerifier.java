@@ -234,6 +234,14 @@ final class ChainVerifier {
                 .orElse(null);
     }
 
+    boolean isBackedByAMajority() {
+        long index = log.lastIndex();
+        if (!(log.repair().readableFingerprint(index).orElse(null) instanceof Fingerprint own)) return false;
+        RepairPeers.Roll roll = voters.roll();
+        Predicate<Collection<ChainReport>> enough = others -> ChainVerdict.hasMajority(own, false, others, roll.size());
+        return enough.test(voters.ask(roll.others().values(), index, enough).values());
+    }
+
     /** A read replica's parent compares hashes with it at every delivery, which spares the voters a fleet's questions. */
     private long trustParent() {
         boolean confirmed = consensus.confirmed();

@@ -191,6 +191,11 @@ public final class Healing implements AutoCloseable {
         return watchers instanceof Watchers started && started.chain().isAgreed();
     }
 
+    /** Blocks. For a node that has no vote: whether a majority of the voters says now that it holds this log's last entry. */
+    public boolean isBackedByAMajority() {
+        return watchers instanceof Watchers started && started.chain().isBackedByAMajority();
+    }
+
     /** Whether another voter's log may contradict this one, and this one has not been found to be the majority's. */
     public boolean isDisputed() {
         return watchers instanceof Watchers started && started.chain().isDisputed();

@@ -123,7 +123,7 @@ public final class LogKeeper implements AutoCloseable {
     /** @throws StartupException if this is a voter, and its log may lack its oldest part */
     public static void requireWholeLogOfAVoter(NodeConfig config) {
         Path folder = config.folder().resolve("log");
-        if (!config.tree().isReadReplica() && LogStart.isMarkedIn(folder))
+        if (config.tree().mayVote() && LogStart.isMarkedIn(folder))
             throw new StartupException(
                     folder
                             + " is the log of a read replica with --keep-local, and a voter needs the whole log. Nothing was changed. Give the voter a new folder.");

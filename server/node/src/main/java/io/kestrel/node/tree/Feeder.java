@@ -113,9 +113,11 @@ final class Feeder implements AutoCloseable {
         boolean leads = role == NodeStatus.Role.LEADER;
         boolean hasRoom = fit && !leads && children.all().size() < options.mostChildren(role);
         Vacancy vacancy = hasRoom ? new Vacancy(self.peerAddress(), source.depth()) : null;
+        // The voters keep their own list of spares. Here, one that has become a voter would be missed as a replica.
+        boolean isOfTheFleet = !self.voter() && !options.spare();
         SubtreeSummary alone = new SubtreeSummary(
-                self.voter() ? 0 : 1,
-                !self.voter() && fit && ready.getAsBoolean() ? List.of(self) : List.of(),
+                isOfTheFleet ? 1 : 0,
+                isOfTheFleet && fit && ready.getAsBoolean() ? List.of(self) : List.of(),
                 vacancy,
                 vacancy == null || self.zone().isEmpty() ? Map.of() : Map.of(self.zone(), vacancy));
         List<SubtreeSummary> parts = new ArrayList<>(children.subtrees());

@@ -90,7 +90,7 @@ final class ParentSearch implements AutoCloseable {
         this.network = network;
         this.file = file;
         this.firstBatch = firstBatch;
-        this.firstHistory = new FirstHistory(file.options(), network, ASK_LIMIT);
+        this.firstHistory = new FirstHistory(file.options(), file.namedVoters(), network, ASK_LIMIT);
         this.treePosition = treePosition;
         this.feeder = feeder;
         this.divergenceResolver = divergenceResolver;

@@ -70,6 +70,11 @@ public final class ReadReplica implements Consensus {
         feeder = below;
     }
 
+    /** The peer addresses that it was given, and those of the voters that it last knew. */
+    public List<String> contacts() {
+        return file.contacts();
+    }
+
     /** Otherwise it takes neither entries nor files. */
     public void fetchOnlyWhile(BooleanSupplier condition) {
         mayFetch = condition;

@@ -1,5 +1,6 @@
 package io.kestrel.node.tree;
 
+import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.HistoryChange;
 import io.kestrel.consensus.folder.Lineage;
@@ -13,12 +14,15 @@ import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
+import io.kestrel.log.io.Disk;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Ancestor.Followers;
 import io.kestrel.model.Member;
 import io.kestrel.model.StartupException;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.TreeOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,15 +84,37 @@ public final class ReplicaFile {
         if (!config.tree().isReadReplica() && Files.exists(folder.resolve(ReplicaRecord.NAME))) {
             throw new StartupException(
                     folder
-                            + " belongs to a read replica. Nothing was changed. Start it with --replica-of, or give the voter a new folder.");
+                            + " belongs to a read replica. Nothing was changed. Start it with --replica-of or --spare, or give the voter a new folder.");
         }
-        if (config.tree().isReadReplica()
-                && VOTER_FILES.stream().map(folder::resolve).anyMatch(Files::exists)) {
+        boolean isUnfinishedSpare =
+                Files.exists(folder.resolve(ReplicaRecord.NAME)) && DataFolder.hasOnlyBegunToJoin(folder);
+        if (config.tree().isReadReplica() && hasVoterFiles(folder) && !isUnfinishedSpare) {
             throw new StartupException(
                     folder
                             + " belongs to a voter. Nothing was changed. Leave out --replica-of, or give the read replica a new folder.");
         }
         return found;
+    }
+
+    /** Only reads. A restored log does not count, since it is no voter's until a cluster is founded on it. */
+    public static boolean isOfAVoter(Path folder) {
+        return DataFolder.mayHaveHistory(folder) && !Files.exists(folder.resolve(ReplicaRecord.NAME));
+    }
+
+    private static boolean hasVoterFiles(Path folder) {
+        return VOTER_FILES.stream().map(folder::resolve).anyMatch(Files::exists);
+    }
+
+    /** For a spare that is shut down, and has a voter's files. */
+    public void remove() {
+        supersededMark().remove();
+        try {
+            for (String name : List.of(RestoreMark.FOLLOWED_AT, ReplicaRecord.NAME))
+                Disk.writeOnce(() -> Files.deleteIfExists(config.folder().resolve(name)));
+            Disk.syncDirectory(config.folder());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + config.folder().resolve(ReplicaRecord.NAME), e);
+        }
     }
 
     /**
@@ -198,8 +224,7 @@ public final class ReplicaFile {
         return new SupersededMark(config.folder());
     }
 
-    @Nullable
-    UUID history() {
+    public @Nullable UUID history() {
         return content instanceof ReplicaRecord known ? known.history() : null;
     }
 
@@ -210,6 +235,11 @@ public final class ReplicaFile {
 
     TreeOptions options() {
         return config.tree();
+    }
+
+    /** By id. Only a spare has any. */
+    Map<String, String> namedVoters() {
+        return config.tree().spare() ? config.consensus().voters() : Map.of();
     }
 
     /** The members given at the start, and then the voters. */

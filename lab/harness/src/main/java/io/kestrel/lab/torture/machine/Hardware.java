@@ -75,7 +75,8 @@ public final class Hardware implements DiskHealth, InstantSource {
                 given.diskStallLimit(),
                 given.checkpointInterval(),
                 given.seals(),
-                given.votersAreNamed());
+                given.votersAreNamed(),
+                given.replaceAfter());
         return config.withSize(size).withConsensus(mounted).withClock(this);
     }
 

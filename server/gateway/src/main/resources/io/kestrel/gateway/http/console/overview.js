@@ -15,22 +15,25 @@ export function showOverview(nodes, rates, views, consumers) {
   const answers = ({ id }) => nodes.some(node => node.node === id);
   const silent = nodes[0].members.filter(member => (member.voter || surveysReplicas(nodes[0])) && !answers(member));
   const gone = absentReplicas(nodes).filter(replica => !answers(replica) && !silent.some(({ id }) => id === replica.id));
-  const troubled = silent.length + nodes.filter(isTroubled).length;
+  const spares = (leader ?? nodes[0]).details.spares?.nodes ?? [];
+  const unlisted = spares.filter(spare => !answers(spare) && !silent.some(({ id }) => id === spare.id) && spare.state !== "ready");
+  const troubled = silent.length + unlisted.length + nodes.filter(isTroubled).length;
   const replicas = Math.max(gone.length, replicasInTrouble(leader ?? nodes[0], nodes));
   const stuck = views.filter(({ state, problem, parked }) => ["stopped", "silent"].includes(state) || problem || parked).length;
   const parked = consumers.reduce((sum, consumer) => sum + consumer.parked, 0);
 
   if (!nodes[0].history) showHealth("not founded", "warn");
   else if (!leader) showHealth("no leader", "bad");
-  else if (troubled) showHealth(`${troubled} of ${nodes.length + silent.length} nodes in trouble`, "warn");
+  else if (troubled) showHealth(`${troubled} of ${nodes.length + silent.length + unlisted.length} nodes in trouble`, "warn");
   else if (replicas) showHealth(`${plural(replicas, "read replica")} gone or not ready`, "warn");
   else if (stuck) showHealth(`${plural(stuck, "view")} in trouble`, "warn");
   else if (parked) showHealth(plural(parked, "parked message"), "warn");
   else showHealth("healthy", "good");
 
-  showFacts(nodes[0], leader, head);
+  showFacts(nodes[0], leader, head, spares);
   const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates)]),
     ...silent.map(member => [member.id, silentRow(member, "does not answer")]),
+    ...unlisted.map(spare => [spare.id, silentRow(spare, spareState(spare), "spare")]),
     ...gone.map(replica => [replica.id, silentRow(replica, replica.wasAsked ? "does not answer" : "gone or not ready")])];
   rows.sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
   redraw(byId("members"), ...rows.map(([, row]) => row));
@@ -40,6 +43,9 @@ export function showOverview(nodes, rates, views, consumers) {
 
 const isTroubled = ({ ready, waitingFor, details: { warnings, healing } }) =>
   !ready || waitingFor || warnings?.length || healing.damagedSegments;
+
+const spareState = ({ state, replaces, problem }) =>
+  [state, replaces && `to replace ${replaces}`, problem].filter(Boolean).join(", ");
 
 const surveysReplicas = node => node.details.tree.replicas <= MOST_REPLICAS_LISTED;
 
@@ -54,7 +60,8 @@ function absentReplicas(nodes) {
 function replicasInTrouble(node, nodes) {
   const { replicas } = node.details.tree;
   const replicasLately = Math.max(...nodes.filter(each => each.role !== "replica").map(each => each.details.tree.replicasLately ?? 0));
-  const unlisted = replicas - node.members.filter(member => !member.voter).length;
+  const isSpare = ({ id }) => node.details.spares?.nodes.some(spare => spare.id === id);
+  const unlisted = replicas - node.members.filter(member => !member.voter && !isSpare(member)).length;
   return Math.max(0, replicasLately - replicas) + (surveysReplicas(node) ? Math.max(0, unlisted) : 0);
 }
 
@@ -63,12 +70,13 @@ export function showHealth(text, tone) {
   byId("health").className = `pill ${tone}`;
 }
 
-function showFacts(self, leader, head) {
+function showFacts(self, leader, head, spares) {
   const facts = {
     "Events": whole(head),
     "Leader": leader?.node ?? "none",
     "Term": whole((leader ?? self).term),
     "Read replicas": whole((leader ?? self).details.tree.replicas),
+    ...spares.length && { "Spares ready": `${spares.filter(({ state }) => state === "ready").length} of ${spares.length}` },
     "History": self.history?.slice(0, 8) ?? "none",
     "Served by": self.node,
   };
@@ -80,7 +88,7 @@ function showFacts(self, leader, head) {
 function memberRow(node, head, rates) {
   return element("tr", {},
     nameCell(node.node, node.members.find(member => member.id === node.node), node.details.tree.zone),
-    cell(element("span", { class: `pill ${ROLE_TONES[node.role]}` }, node.role)),
+    cell(element("span", { class: `pill ${ROLE_TONES[node.role]}` }, node.details.spare ? "spare" : node.role)),
     numberCell(node.head),
     numberCell(head - node.head),
     numberCell(rates?.readsAt.get(node.node)),
@@ -88,10 +96,10 @@ function memberRow(node, head, rates) {
     stateCell(node, head));
 }
 
-function silentRow(member, state) {
+function silentRow(member, state, role = "silent") {
   return element("tr", {},
     nameCell(member.id, member, member.zone),
-    cell(element("span", { class: "pill bad" }, "silent")),
+    cell(element("span", { class: "pill bad" }, role)),
     ...[1, 2, 3, 4].map(() => numberCell(null)),
     element("td", { class: "bad" }, state));
 }

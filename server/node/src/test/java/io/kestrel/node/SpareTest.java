@@ -1,0 +1,221 @@
+package io.kestrel.node;
+
+import static io.kestrel.node.ScriptedNode.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.folder.Identity;
+import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.Member;
+import io.kestrel.model.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A spare's folder, from a read replica's to a voter's. The leader's decisions are in the simulation of consensus. */
+@SuppressWarnings("NullAway.Init")
+@Tag("slow")
+class SpareTest {
+    private static final String SPARE = "s4";
+
+    private WholeNodes nodes;
+    private volatile Duration replaceAfter = Duration.ZERO;
+
+    @BeforeEach
+    void prepare(@TempDir Path directory) {
+        nodes = new WholeNodes(
+                directory, config -> config.withConsensus(config.consensus().withReplaceAfter(replaceAfter)));
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.close();
+    }
+
+    private void foundWithASpare() {
+        nodes.found();
+        for (int seat = 0; seat < 20; seat++) nodes.sellThrough("n1", "seat:" + seat);
+        nodes.startSpare(SPARE);
+        await(() -> nodes.status(SPARE).ready() && offersTo("n1").contains("ready"));
+    }
+
+    private String offersTo(String voter) {
+        return String.valueOf(((Map<?, ?>)
+                        Objects.requireNonNull(nodes.status(voter).details().get("spares")))
+                .get("nodes"));
+    }
+
+    private CompletableFuture<Void> askToReplace(String old, String id) {
+        return nodes.node("n1").administration().replaceVoter(old, id, nodes.address(id));
+    }
+
+    private void replaceN3() {
+        nodes.stop("n3");
+        await(() -> askToReplace("n3", SPARE)
+                .handle((_, failure) -> failure == null)
+                .join());
+        awaitVoting(SPARE);
+    }
+
+    private void awaitVoting(String id) {
+        await(() -> nodes.status(id) instanceof NodeStatus own && own.ready() && own.role() != NodeStatus.Role.REPLICA);
+    }
+
+    /** With n2 away, nothing commits unless it counts. */
+    private void assertThatItCounts(String id) {
+        awaitVoting(id);
+        nodes.stop("n2");
+        nodes.sellThrough(id, "seat:last");
+        assertThat(nodes.status(id).members().stream().filter(Member::voter).map(Member::id))
+                .containsExactly("n1", "n2", id);
+    }
+
+    private long detail(String id, String name) {
+        return ((Number) Objects.requireNonNull(nodes.status(id).details().get(name))).longValue();
+    }
+
+    @Test
+    void itVotesWithTheLogAndIndexThatItHasAndRestartsAsAVoter() {
+        foundWithASpare();
+        long held = detail(SPARE, "durableIndex");
+
+        replaceN3();
+
+        assertThat(detail(SPARE, "bootIndex")).as("what Raft did not read").isGreaterThanOrEqualTo(held);
+        assertThat(detail(SPARE, "indexRebuilds")).isZero();
+        await(() -> offersTo("n1").equals("[]"));
+        nodes.stop(SPARE);
+        assertThat(DataFolder.inspect(nodes.disk(SPARE), "test", SPARE)
+                        .lastCheckpoint()
+                        .notes()
+                        .byName())
+                .containsEntry("swap s4", "n3");
+        nodes.startSpare(SPARE);
+        assertThatItCounts(SPARE);
+    }
+
+    @Test
+    void theNextSpareFindsItsClusterByTheFoundersOfWhomOneIsGone() {
+        foundWithASpare();
+        replaceN3();
+
+        nodes.startSpare("s5");
+
+        await(() -> nodes.status("s5").ready());
+    }
+
+    @Test
+    void theLeaderSwapsItInByItself() {
+        replaceAfter = Duration.ofSeconds(1);
+        nodes.found();
+        nodes.sellThrough("n1", "seat:1");
+        nodes.stop("n3");
+
+        nodes.startSpare(SPARE);
+
+        await(() -> nodes.status("n1").members().stream()
+                .noneMatch(member -> member.id().equals("n3")));
+        assertThatItCounts(SPARE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itReturnsAsAVoterOnAnOldOrEmptyDisk(boolean isEmpty) throws IOException {
+        foundWithASpare();
+        nodes.stop(SPARE);
+        Path old = nodes.copyDisk(SPARE);
+        nodes.startSpare(SPARE);
+        replaceN3();
+        nodes.sellThrough(SPARE, "seat:later");
+        nodes.stop(SPARE);
+
+        nodes.mount(SPARE, isEmpty ? old.resolveSibling("empty") : old);
+        nodes.startSpare(SPARE);
+
+        assertThatItCounts(SPARE);
+    }
+
+    @Test
+    void onSuchADiskItHasLostDataAndHelpsNobodyToLead() throws IOException {
+        foundWithASpare();
+        nodes.stop(SPARE);
+        Path old = nodes.copyDisk(SPARE);
+        nodes.startSpare(SPARE);
+        replaceN3();
+        nodes.stop("n2");
+        nodes.sellThrough(SPARE, "seat:only-on-two");
+        List.of("n1", SPARE).forEach(nodes::stop);
+
+        nodes.mount(SPARE, old);
+        nodes.start("n2");
+        nodes.startSpare(SPARE);
+
+        await(() -> "lost_data".equals(nodes.status(SPARE).details().get("standing")));
+        await(() -> String.valueOf(nodes.status("n2").waitingFor()).contains("s4 lost data")
+                || String.valueOf(nodes.status("n2").waitingFor()).contains("s4 has lost data"));
+        assertThat(nodes.status("n2").leader()).isNull();
+        nodes.start("n1");
+        awaitVoting(SPARE);
+        await(() -> nodes.status(SPARE).head().value() == 21);
+    }
+
+    @Test
+    void aCrashWhileItsFolderChangesLeavesASpare() {
+        foundWithASpare();
+        var history = Objects.requireNonNull(nodes.status(SPARE).history());
+        nodes.stop(SPARE);
+        DataFolder folder = DataFolder.inspect(nodes.disk(SPARE), "test", SPARE);
+        folder.saveIdentity(new Identity("test", SPARE, Identity.Stage.JOINED, history, Map.of(), true));
+        folder.saveVote(folder.bootVote());
+        folder.adoptLog();
+
+        nodes.startSpare(SPARE);
+
+        assertThat(nodes.status(SPARE).role()).isEqualTo(NodeStatus.Role.REPLICA);
+        assertThat(Files.exists(nodes.disk(SPARE).resolve("identity"))).isFalse();
+        replaceN3();
+    }
+
+    @Test
+    void theReplacedVotersMachineBecomesTheNextSpareUnderANewId() {
+        foundWithASpare();
+        replaceN3();
+        nodes.moveToMachineOf("n3", "n3");
+        nodes.startSpare("n3");
+        await(() -> String.valueOf(nodes.status("n3").details().get("warnings")).contains("never used twice"));
+        nodes.stop("n3");
+
+        nodes.moveToMachineOf("s5", "n3");
+        nodes.startSpare("s5");
+
+        await(() -> askToReplace(SPARE, "s5")
+                .handle((_, failure) -> failure == null)
+                .join());
+        nodes.stop(SPARE);
+        assertThatItCounts("s5");
+    }
+
+    @Test
+    void itOnlyServesReadsUntilTheUpgradeIsFinished() {
+        nodes.format = EntryFormat.EXTENDED_RECORDS;
+        nodes.found();
+        nodes.startSpare(SPARE);
+
+        await(() -> nodes.status(SPARE).ready() && offersTo(nodes.leader()).contains("unusable"));
+
+        assertThatThrownBy(() -> askToReplace("n3", SPARE).join()).hasMessageContaining("need entry format 6");
+    }
+}
