@@ -42,7 +42,29 @@ final class Libc {
         static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ADDRESS));
     }
 
+    /** Apart, since C libraries have had it only for a few years. */
+    private static final class Status {
+        static final int WORKING_DIRECTORY = -100;
+        static final int INODE_ONLY = 0x100;
+        // The struct is the same on every processor.
+        static final int BYTES = 256;
+        static final int INODE_AT = 32;
+        static final int DEVICE_AT = 136;
+        static final @Nullable MethodHandle STATX =
+                linkIfPresent("statx", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS));
+    }
+
+    record Inode(long device, long number) {}
+
     private Libc() {}
+
+    private static @Nullable MethodHandle linkIfPresent(String name, FunctionDescriptor signature) {
+        try {
+            return "Linux".equals(System.getProperty("os.name")) ? link(name, signature) : null;
+        } catch (RuntimeException | LinkageError notLinked) {
+            return null;
+        }
+    }
 
     private static MethodHandle link(String name, FunctionDescriptor signature) {
         Linker linker = Linker.nativeLinker();
@@ -74,6 +96,21 @@ final class Libc {
             return (int) Handles.OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY_CLOSE_ON_EXEC);
         } catch (Throwable notLinked) {
             return -1;
+        }
+    }
+
+    /** Null if there is no such file, or it cannot be told in this way. */
+    static @Nullable Inode inodeOf(Path file) {
+        if (!file.getFileSystem().equals(FileSystems.getDefault()) || Status.STATX == null) return null;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment status = arena.allocate(Status.BYTES, Long.BYTES);
+            int result = (int) Status.STATX.invokeExact(
+                    Status.WORKING_DIRECTORY, arena.allocateFrom(file.toString()), 0, Status.INODE_ONLY, status);
+            return result == 0 && (status.get(JAVA_INT, 0) & Status.INODE_ONLY) != 0
+                    ? new Inode(status.get(JAVA_LONG, Status.DEVICE_AT), status.get(JAVA_LONG, Status.INODE_AT))
+                    : null;
+        } catch (Throwable e) {
+            throw new IllegalStateException("statx", e);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.kestrel.log.write;
 
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.FileIdentity;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.log.segment.LogRecord;
 import io.kestrel.log.segment.RecordHeader;
@@ -8,13 +9,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** The segment file being appended to. Records are gathered in one buffer, so that most writes are one system call. */
 final class ActiveSegmentFile implements Closeable {
@@ -26,7 +22,7 @@ final class ActiveSegmentFile implements Closeable {
     private final LogOptions options;
     private final ByteBuffer buffer;
     private FileChannel channel;
-    private @Nullable Object fileKey;
+    private FileIdentity identity;
     private long endOffset;
     private long preparedThrough;
 
@@ -35,7 +31,7 @@ final class ActiveSegmentFile implements Closeable {
         this.buffer =
                 ByteBuffer.allocateDirect(Math.clamp(options.segmentBytes(), RecordHeader.BYTES, MAX_BUFFER_BYTES));
         this.channel = Disk.openForWriting(file);
-        this.fileKey = keyOf(file);
+        this.identity = new FileIdentity(file);
         this.endOffset = endOffset;
     }
 
@@ -47,22 +43,14 @@ final class ActiveSegmentFile implements Closeable {
         FileChannel next = Disk.openForWriting(file);
         channel.close();
         channel = next;
-        fileKey = keyOf(file);
+        identity = new FileIdentity(file);
         endOffset = newEndOffset;
         preparedThrough = 0;
     }
 
     /** False if another program has deleted or replaced the file of that name. */
     boolean isAt(Path file) throws IOException {
-        return Objects.equals(fileKey, keyOf(file));
-    }
-
-    private static @Nullable Object keyOf(Path file) throws IOException {
-        try {
-            return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
-        } catch (NoSuchFileException _) {
-            return null;
-        }
+        return identity.isAt(file);
     }
 
     /** If this fails, the end has not moved and the call can be repeated. */
