@@ -1,6 +1,7 @@
 package io.kestrel.consensus.peer;
 
 import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.io.ShortSlices;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,6 +81,7 @@ final class Link {
      * @param takesTurn whether a large frame of this call must wait at the {@link LargeEntryLock} before it is read
      */
     void run(Receiver receiver, boolean lends, LongPredicate takesTurn) throws IOException {
+        ShortSlices.forThisThread();
         socket.stopBlocking();
         outbox.open(wire, sockets.crossesNetwork(socket), this::close);
         byte[] lent = {};

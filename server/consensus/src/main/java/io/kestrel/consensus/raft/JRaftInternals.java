@@ -11,11 +11,13 @@ import com.alipay.sofa.jraft.core.ReplicatorGroupImpl;
 import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.SegmentList;
 import io.kestrel.log.io.LargeEntryLock;
+import io.kestrel.log.io.ShortSlices;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -51,6 +53,12 @@ final class JRaftInternals extends NodeImpl {
         NodeManager.getInstance().addAddress(self.getEndpoint());
         JRaftResources.provideFor(group);
         losePreVotes();
+    }
+
+    /** It starts the threads that take proposals, write the log and apply it. The senders descend from those. */
+    @Override
+    public boolean init(NodeOptions options) {
+        return ShortSlices.forThreadsStartedBy(() -> super.init(options));
     }
 
     /**

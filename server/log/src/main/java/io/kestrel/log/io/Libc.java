@@ -54,21 +54,40 @@ final class Libc {
                 linkIfPresent("statx", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS));
     }
 
+    /** Most C libraries have no functions for these two calls. */
+    private static final class Scheduling {
+        static final long SET_ATTRIBUTES = switch (System.getProperty("os.arch")) {
+            case "amd64" -> 314;
+            case "aarch64" -> 274;
+            default -> 0;
+        };
+        static final long GET_ATTRIBUTES = SET_ATTRIBUTES + 1;
+        static final long BYTES = 48;
+        static final int POLICY_AT = 4;
+        static final int SLICE_AT = 24;
+        static final int USUAL_POLICY = 0;
+        static final @Nullable MethodHandle SYSCALL = linkIfPresent(
+                "syscall",
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
+    }
+
     record Inode(long device, long number) {}
 
     private Libc() {}
 
-    private static @Nullable MethodHandle linkIfPresent(String name, FunctionDescriptor signature) {
+    private static @Nullable MethodHandle linkIfPresent(
+            String name, FunctionDescriptor signature, Linker.Option... options) {
         try {
-            return "Linux".equals(System.getProperty("os.name")) ? link(name, signature) : null;
+            return "Linux".equals(System.getProperty("os.name")) ? link(name, signature, options) : null;
         } catch (RuntimeException | LinkageError notLinked) {
             return null;
         }
     }
 
-    private static MethodHandle link(String name, FunctionDescriptor signature) {
+    private static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 
     /** In the language and the encoding that the JDK's own messages have. Null on another system, or if it cannot be linked. */
@@ -111,6 +130,23 @@ final class Libc {
                     : null;
         } catch (Throwable e) {
             throw new IllegalStateException("statx", e);
+        }
+    }
+
+    /** Its priority stays, as does all of a policy that an operator has chosen. A refusal is ignored. */
+    static void setSliceOfThisThread(long nanos) {
+        if (Scheduling.SYSCALL == null
+                || Scheduling.SET_ATTRIBUTES == 0
+                || Thread.currentThread().isVirtual()) return;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(Scheduling.BYTES, Long.BYTES);
+            long result = (long)
+                    Scheduling.SYSCALL.invokeExact(Scheduling.GET_ATTRIBUTES, 0L, attributes, Scheduling.BYTES, 0L);
+            if (result != 0 || attributes.get(JAVA_INT, Scheduling.POLICY_AT) != Scheduling.USUAL_POLICY) return;
+            attributes.set(JAVA_LONG, Scheduling.SLICE_AT, nanos);
+            long _ = (long) Scheduling.SYSCALL.invokeExact(Scheduling.SET_ATTRIBUTES, 0L, attributes, 0L, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException("sched_setattr", e);
         }
     }
 
