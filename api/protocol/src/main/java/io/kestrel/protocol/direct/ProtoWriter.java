@@ -22,6 +22,10 @@ final class ProtoWriter {
         return size;
     }
 
+    int heldBytes() {
+        return bytes.length;
+    }
+
     /** Starts again in the same array, unless a large message has made it too large to keep. */
     ProtoWriter clear() {
         if (bytes.length > MOST_BYTES_KEPT) bytes = new byte[0];

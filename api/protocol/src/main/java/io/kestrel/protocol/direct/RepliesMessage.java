@@ -66,6 +66,11 @@ public final class RepliesMessage {
         return out.size();
     }
 
+    /** The memory that it holds, however little of that is used. */
+    public int heldBytes() {
+        return out.heldBytes();
+    }
+
     /** Starts another message in the same memory, so the last one must have been sent. */
     public RepliesMessage clear() {
         out.clear();

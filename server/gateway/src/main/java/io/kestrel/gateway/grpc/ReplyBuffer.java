@@ -9,7 +9,6 @@ import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RepliesMessage;
 import io.kestrel.protocol.direct.TagRead;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +21,6 @@ final class ReplyBuffer {
             .setRefused(ToWire.refused(Unavailable.overloaded().asRefusal()))
             .build()
             .toByteArray();
-
-    /** Nearly every message goes to the socket whole, so the streams of a loop can share one. */
-    private static final FastThreadLocal<RepliesMessage> SPARE = new FastThreadLocal<>();
 
     private final GrpcStream stream;
     private final EventStore store;
@@ -106,7 +102,7 @@ final class ReplyBuffer {
         if (membersHaveChanged())
             full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());
         stream.send(full.finish());
-        if (stream.heldBytes() == 0) SPARE.set(full.clear());
+        if (stream.heldBytes() == 0) SpareReplies.giveBack(full);
         long unchargedBytes = stream.heldBytes() - unsent.bytes();
         if (unpaid && !unsent.tryGrow(unchargedBytes)) stream.abort(MessageReader.NO_ROOM);
         else unsent.resize(stream.heldBytes());
@@ -139,9 +135,7 @@ final class ReplyBuffer {
     }
 
     private RepliesMessage message() {
-        if (message == null) {
-            message = SPARE.getAndSet(null) instanceof RepliesMessage spare ? spare : new RepliesMessage();
-        }
+        if (message == null) message = SpareReplies.take();
         return message;
     }
 }
