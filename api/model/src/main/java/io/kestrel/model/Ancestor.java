@@ -82,7 +82,10 @@ public record Ancestor(
     }
 
     public static Optional<Ancestor> named(UUID history, List<Ancestor> ancestors) {
-        return ancestors.stream().filter(each -> each.history.equals(history)).findFirst();
+        for (Ancestor each : ancestors) {
+            if (each.history.equals(history)) return Optional.of(each);
+        }
+        return Optional.empty();
     }
 
     /** @param checkpoint the furthest position of this history that the reader has dealt with */
