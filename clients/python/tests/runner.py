@@ -73,6 +73,8 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
             return client.read(query(c["query"]), after=c["after"], at_least=at_least, timeout=timeout, **times(c))
         case "sum":
             return client.sum(query(c["query"]), timeout=timeout, **times(c))
+        case "balances":
+            return client.balances(c["rule"], c["prefix"], types=names(c["types"]), timeout=timeout)
         case "buy":
             sold = k.Fact.exists(k.Query.of("SeatSold", c["seat"]))
             newest = k.Fact.newest(k.Query.of("SeatSold", c["seat"]))
@@ -114,6 +116,9 @@ def answer(command: Json, result: object) -> Json:
         case k.ReadResult(events, head):
             listed = [answer(command, event) for event in events]
             return {"answer": "events", "events": listed, "head": head, "cursor": result.cursor}
+        case k.Balances(rows, head):
+            lines = [f"{row.tag} {row.balance} {row.type or '-'} {row.position or 0}" for row in rows]
+            return {"answer": "balances", "balances": lines, "head": head}
         case int():
             return {"answer": "sum", "sum": str(result)}
         case k.StoredEvent(position, _, e, last):

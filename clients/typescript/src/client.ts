@@ -1,5 +1,6 @@
 import { setMaxListeners } from "node:events";
 import { parse } from "./addresses.js";
+import { balancePages } from "./balances.js";
 import { authorities } from "./connection.js";
 import { Cluster } from "./cluster.js";
 import { Consumers } from "./consumers.js";
@@ -216,6 +217,20 @@ export class Kestrel {
         yield event;
       }
     }
+  }
+
+  /** Every tag under a prefix whose balance under the rule is not zero, as of one head. */
+  async balances(rule: string, options: model.BalanceOptions = {}): Promise<model.Balances> {
+    const pages: model.Balances[] = [];
+    for await (const page of this.balancePages(rule, options)) pages.push(page);
+    return { ...pages[0]!, balances: pages.flatMap((page) => page.balances) };
+  }
+
+  /** The same, for more than fit in memory. There is at least one page. The timeout bounds the wait for each. */
+  async *balancePages(rule: string, options: model.BalanceOptions = {}): AsyncGenerator<model.Balances, void> {
+    encode.checkFields("options", options, [...CALL, "consistency", "history", "prefix", "types"]);
+    const query = encode.balanceQuery(rule, options);
+    yield* balancePages(this.#cluster, query, this.#atLeast(options), () => this.#deadline(options));
   }
 
   /**

@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { isDate } from "node:util/types";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { showsAllItHolds, wholeJson } from "./json.js";
-import type { Clause, FollowUp, Limit, NewEvent, Query, ReadOptions, Receipt } from "./model.js";
+import type { BalanceOptions, Clause, FollowUp, Limit, NewEvent, Query, ReadOptions, Receipt } from "./model.js";
 
 /** A Map or a Promise has no fields, and would pass for an empty object. */
 export function plain<T extends object>(name: string, value: T): T {
@@ -157,6 +157,10 @@ export function selection(
     limit: limit === undefined ? undefined : wholeNumber("limit", limit),
     mode: backwards ? wire.Selection_Mode.BACKWARDS : wire.Selection_Mode.FORWARDS,
   });
+}
+
+export function balanceQuery(rule: string, { prefix = "", types }: BalanceOptions) {
+  return { rule: text("rule", rule), prefix: text("prefix", prefix), types: texts("types", types) };
 }
 
 export function newest(selection: wire.Selection): wire.Selection {

@@ -223,6 +223,31 @@ export interface ReadOptions extends CountOptions {
   limit?: number;
 }
 
+export interface BalanceOptions extends ConsistencyOptions {
+  /** Without it, all tags that the rule covers. */
+  prefix?: string;
+  /** Each balance comes with its tag's newest event of these types. Without it, of the rule's. */
+  types?: readonly string[];
+}
+
+export interface Balance {
+  tag: string;
+  /** A sum may be too large for a number. */
+  balance: bigint;
+  /** These three are of the tag's newest event, and absent if it has none of those types. */
+  type?: string;
+  position?: number;
+  cursor?: number;
+}
+
+export interface Balances {
+  /** In the order of their tags' bytes. */
+  balances: Balance[];
+  head: number;
+  /** Of `head`. Subscribe after it to keep them up to date. */
+  cursor: number;
+}
+
 export interface SubscribeOptions {
   /** A cursor, and exclusive. The default is 0, the start of the log. */
   after?: number;

@@ -107,6 +107,12 @@ async function run(command: Json): Promise<Json | undefined> {
     }
     case "sum":
       return { answer: "sum", sum: String((await kestrel.sum(command.query.items, { since, until, timeout })).sum) };
+    case "balances": {
+      const { rule, prefix, types } = command;
+      const { balances, head } = await kestrel.balances(rule, { prefix, types, timeout });
+      const lines = balances.map((row) => `${row.tag} ${row.balance} ${row.type ?? "-"} ${row.position ?? 0}`);
+      return { answer: "balances", balances: lines, head };
+    }
     case "buy":
       return describe(await buy(command), "accepted");
     case "number":

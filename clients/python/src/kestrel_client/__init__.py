@@ -1,6 +1,7 @@
 """A client for Kestrel. Start with `Client`, or `AsyncClient` for asyncio."""
 
 from ._async_client import AsyncClient
+from ._balances import Balance, Balances
 from ._client import Client
 from ._consumer_calls import ConsumerStatus, Message, ParkedMessage
 from ._consumers import AsyncConsumers, Consumers
@@ -26,6 +27,8 @@ from ._traces import resume_trace
 __all__ = [
     "AsyncClient",
     "AsyncConsumers",
+    "Balance",
+    "Balances",
     "Clause",
     "Client",
     "Committed",

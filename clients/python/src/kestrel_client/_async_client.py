@@ -11,6 +11,7 @@ from uuid import UUID
 import grpc
 
 from . import _calls, _decide, _hosts, _wire
+from ._balances import Balances
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import AsyncConsumers
@@ -127,6 +128,36 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
     ) -> int:
         """The sum of the amounts that the matches give the query's one tag, by a fresh read."""
         return await self._run(_calls.sum_amounts(self._cluster, query, since, until, self._budget(timeout)))
+
+    async def balances(
+        self,
+        rule: str,
+        prefix: str = "",
+        *,
+        types: str | Iterable[str] = (),
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> Balances:
+        """Every tag under the prefix whose balance under the rule is not zero, as of one head.
+
+        See `Client.balances`.
+        """
+        with closing(self._balance_pages(rule, prefix, types, at_least, timeout)) as pages:
+            return await self._run(pages.whole())
+
+    async def balance_pages(
+        self,
+        rule: str,
+        prefix: str = "",
+        *,
+        types: str | Iterable[str] = (),
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> AsyncGenerator[Balances, None]:
+        """As `balances`, for more than fit in memory. There is at least one page, and all have the same head."""
+        with closing(self._balance_pages(rule, prefix, types, at_least, timeout)) as pages:
+            while page := await self._run(pages.next()):
+                yield page
 
     async def subscribe(
         self,

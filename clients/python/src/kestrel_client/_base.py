@@ -5,7 +5,7 @@ import os
 import re
 import threading
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import count
 from pathlib import Path
 from typing import Any, Generic, TypeVar
@@ -14,9 +14,10 @@ from uuid import UUID
 import grpc
 
 from . import _wire
+from ._balances import BalancePages
 from ._cluster import Cluster
 from ._cursors import cursor_of
-from ._steps import SUBSCRIBE, Budget, Call, Setback, Subscribe
+from ._steps import Budget, Call, Setback, Subscribe
 
 ChannelT = TypeVar("ChannelT")
 
@@ -125,6 +126,11 @@ class BaseClient(Generic[ChannelT]):
     def _budget(self, timeout: float | None) -> Budget:
         return Budget(self._timeout if timeout is None else timeout)
 
+    def _balance_pages(
+        self, rule: str, prefix: str, types: str | Iterable[str], at_least: int | None, timeout: float | None
+    ) -> BalancePages:
+        return BalancePages(self._cluster, rule, prefix, types, at_least, self._timeout if timeout is None else timeout)
+
     def _channel(self, address: str, number: int = 0) -> ChannelT:
         with self._channels_lock:
             if self._cluster.closed:
@@ -141,7 +147,7 @@ class BaseClient(Generic[ChannelT]):
         with self._channels_lock:
             place = next((step.address, n) for n in count() if self._streams[step.address, n] < _STREAMS_PER_CHANNEL)
             channel: Any = self._channel(*place)
-            call = channel.unary_stream(SUBSCRIBE)(step.request.SerializeToString(), metadata=step.metadata)
+            call = channel.unary_stream(step.method)(step.request.SerializeToString(), metadata=step.metadata)
             self._streams[place] += 1
 
         def release() -> None:

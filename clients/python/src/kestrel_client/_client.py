@@ -14,6 +14,7 @@ from uuid import UUID
 import grpc
 
 from . import _calls, _decide, _hosts, _wire
+from ._balances import Balances
 from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import Consumers
@@ -135,6 +136,37 @@ class Client(BaseClient[grpc.Channel]):
     ) -> int:
         """The sum of the amounts that the matches give the query's one tag, by a fresh read."""
         return self._run(_calls.sum_amounts(self._cluster, query, since, until, self._budget(timeout)))
+
+    def balances(
+        self,
+        rule: str,
+        prefix: str = "",
+        *,
+        types: str | Iterable[str] = (),
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> Balances:
+        """Every tag under the prefix whose balance under the rule is not zero, as of one head.
+
+        Each comes with its tag's newest event of `types`, or else of the rule's. `at_least` is as in `read`. The
+        timeout bounds the wait for each page.
+        """
+        with closing(self._balance_pages(rule, prefix, types, at_least, timeout)) as pages:
+            return self._run(pages.whole())
+
+    def balance_pages(
+        self,
+        rule: str,
+        prefix: str = "",
+        *,
+        types: str | Iterable[str] = (),
+        at_least: int | None = None,
+        timeout: float | None = None,
+    ) -> Generator[Balances, None, None]:
+        """As `balances`, for more than fit in memory. There is at least one page, and all have the same head."""
+        with closing(self._balance_pages(rule, prefix, types, at_least, timeout)) as pages:
+            while page := self._run(pages.next()):
+                yield page
 
     def subscribe(
         self,

@@ -68,8 +68,9 @@ class Subscribe:
     """Opens a stream. Its result can be given to `Receive`, and has a method `cancel`."""
 
     address: str
-    request: pb.SubscribeRequest
+    request: Any
     metadata: Metadata
+    method: str = "/kestrel.v1.Store/Subscribe"
 
 
 @dataclass(frozen=True)
@@ -95,7 +96,6 @@ class Sleep:
 
 Step: TypeAlias = Call | Await | Calls | Subscribe | Receive | Resolve | Sleep
 Steps: TypeAlias = Generator[Step, Any, T]
-SUBSCRIBE = "/kestrel.v1.Store/Subscribe"
 
 
 class Setback(Exception):

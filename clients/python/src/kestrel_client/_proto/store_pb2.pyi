@@ -484,6 +484,65 @@ class RuleList(_message.Message):
     truncated: bool
     def __init__(self, head: _Optional[int] = ..., rules: _Optional[_Iterable[_Union[Rule, _Mapping]]] = ..., truncated: bool = ...) -> None: ...
 
+class BalancesRequest(_message.Message):
+    __slots__ = ("rule", "prefix", "types", "at_least", "history", "resume")
+    RULE_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    TYPES_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    rule: str
+    prefix: str
+    types: _containers.RepeatedScalarFieldContainer[str]
+    at_least: int
+    history: str
+    resume: BalanceBookmark
+    def __init__(self, rule: _Optional[str] = ..., prefix: _Optional[str] = ..., types: _Optional[_Iterable[str]] = ..., at_least: _Optional[int] = ..., history: _Optional[str] = ..., resume: _Optional[_Union[BalanceBookmark, _Mapping]] = ...) -> None: ...
+
+class BalanceBookmark(_message.Message):
+    __slots__ = ("head", "rule", "after_tag")
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    RULE_FIELD_NUMBER: _ClassVar[int]
+    AFTER_TAG_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    rule: Rule
+    after_tag: str
+    def __init__(self, head: _Optional[int] = ..., rule: _Optional[_Union[Rule, _Mapping]] = ..., after_tag: _Optional[str] = ...) -> None: ...
+
+class BalancePage(_message.Message):
+    __slots__ = ("head", "rule", "history", "tags", "balances", "positions", "types", "type_names", "large_balances", "last", "applied_term")
+    class LargeBalancesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: str
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[str] = ...) -> None: ...
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    RULE_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    BALANCES_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    TYPES_FIELD_NUMBER: _ClassVar[int]
+    TYPE_NAMES_FIELD_NUMBER: _ClassVar[int]
+    LARGE_BALANCES_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_TERM_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    rule: Rule
+    history: str
+    tags: _containers.RepeatedScalarFieldContainer[str]
+    balances: _containers.RepeatedScalarFieldContainer[int]
+    positions: _containers.RepeatedScalarFieldContainer[int]
+    types: _containers.RepeatedScalarFieldContainer[int]
+    type_names: _containers.RepeatedScalarFieldContainer[str]
+    large_balances: _containers.ScalarMap[int, str]
+    last: bool
+    applied_term: int
+    def __init__(self, head: _Optional[int] = ..., rule: _Optional[_Union[Rule, _Mapping]] = ..., history: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., balances: _Optional[_Iterable[int]] = ..., positions: _Optional[_Iterable[int]] = ..., types: _Optional[_Iterable[int]] = ..., type_names: _Optional[_Iterable[str]] = ..., large_balances: _Optional[_Mapping[int, str]] = ..., last: bool = ..., applied_term: _Optional[int] = ...) -> None: ...
+
 class ViewReport(_message.Message):
     __slots__ = ("name", "version", "state", "position", "lag_events", "lag_millis", "instances", "parked", "problem")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):

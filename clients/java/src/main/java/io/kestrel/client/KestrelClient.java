@@ -6,6 +6,7 @@ import io.kestrel.model.AddressList;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
@@ -89,6 +90,15 @@ public final class KestrelClient implements AutoCloseable {
 
     public Scan scan(Selection selection, Consistency consistency) {
         return new Scan(route, selection, consistency, timeout);
+    }
+
+    /** Every tag under a prefix whose balance under a rule is not zero, as of a fresh head. */
+    public Balances balances(BalanceQuery query) {
+        return balances(query, Consistency.FRESH);
+    }
+
+    public Balances balances(BalanceQuery query, Consistency consistency) {
+        return new Balances(route, query, consistency, timeout);
     }
 
     /** A fresh count. */

@@ -41,8 +41,7 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
         if (!selection.mode().returnsEvents())
             throw new IllegalArgumentException("a count, a sum or the newest match is read, not scanned");
         Source source = new Source(route, selection, consistency);
-        feed = new Feed<>(
-                route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);
+        feed = feedOf(route, source, timeout);
         pageTimeout = route.triesAgain() ? timeout : null;
         try {
             page = Objects.requireNonNull(feed.await(pageTimeout));
@@ -51,6 +50,11 @@ public final class Scan implements Iterable<StoredEvent>, AutoCloseable {
             throw e;
         }
         head = Objects.requireNonNull(source.head);
+    }
+
+    static <T> Feed<T> feedOf(Route route, Feed.Source<T> source, Duration timeout) {
+        return new Feed<>(
+                route, source, route.triesAgain() ? IDLE_TIMEOUT_TICKS : SINGLE_NODE_IDLE_TIMEOUT_TICKS, timeout);
     }
 
     public Position head() {

@@ -13,6 +13,7 @@ import io.kestrel.cli.importing.ImportCommand;
 import io.kestrel.cli.node.NodeCommand;
 import io.kestrel.cli.remote.AbandonCommand;
 import io.kestrel.cli.remote.AppendCommand;
+import io.kestrel.cli.remote.BalancesCommand;
 import io.kestrel.cli.remote.ConfirmClockCommand;
 import io.kestrel.cli.remote.ConsumerCommand;
 import io.kestrel.cli.remote.FollowUpCommand;
@@ -81,6 +82,7 @@ public final class Main {
             AbandonCommand.class,
             ReadCommand.class,
             TailCommand.class,
+            BalancesCommand.class,
             StatusCommand.class,
             TopCommand.class,
             RuleCommand.class,

@@ -7,11 +7,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
 import io.kestrel.model.Append;
+import io.kestrel.model.BalanceBookmark;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Clause;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
 import io.kestrel.model.Selection;
+import io.kestrel.protocol.BalanceWire;
 import io.kestrel.protocol.CallErrors;
 import io.kestrel.protocol.ConsumersGrpc;
 import io.kestrel.protocol.ConsumersWire;
@@ -59,6 +64,7 @@ class CursorGuardTest extends HttpAppendFixture {
                 post("/v1/read", "{'queries':[{},{'after':3,'count':true}]}"),
                 post("/v1/count", "{'after':3}"),
                 get("/v1/lookup?key=k&atLeast=3"),
+                post("/v1/balances", "{'rule':'r','atLeast':3}"),
                 get("/v1/rules?atLeast=3"),
                 get("/v1/subscribe?after=3"),
                 send(request("/v1/subscribe").header("Last-Event-ID", "3")),
@@ -93,6 +99,17 @@ class CursorGuardTest extends HttpAppendFixture {
                                 .build())
                         .next(),
                 () -> grpc.scan(Wire.ScanRequest.newBuilder().setAtLeast(LOST).build())
+                        .next(),
+                () -> grpc.balances(Wire.BalancesRequest.newBuilder()
+                                .setRule("r")
+                                .setAtLeast(LOST)
+                                .build())
+                        .next(),
+                () -> grpc.balances(BalanceWire.request(
+                                BalanceQuery.of("r", ""),
+                                Consistency.FRESH,
+                                new BalanceBookmark(Position.of(LOST), Rule.onPrefix("r", "a", 1, "A"), ""),
+                                null))
                         .next(),
                 () -> grpc.subscribe(Wire.SubscribeRequest.newBuilder()
                                 .setAfter(LOST)

@@ -6,6 +6,8 @@ import io.kestrel.model.Ancestor;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
+import io.kestrel.model.BalanceBookmark;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.BatchPage;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
@@ -36,6 +38,7 @@ import io.kestrel.model.Vouch;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.Administration.DiskSpace;
+import io.kestrel.node.api.BalanceScan;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.DryRun;
@@ -286,6 +289,12 @@ public final class MemoryStore implements EventStore, Administration {
     @Override
     public CompletableFuture<Subscription> subscribe(Query query, Position after, Caller caller) {
         return snapshot(Consistency.atLeast(after), caller).thenApply(_ -> new Cursor(query, after));
+    }
+
+    @Override
+    public CompletableFuture<BalanceScan> balances(
+            BalanceQuery query, @Nullable BalanceBookmark resume, Consistency consistency, Caller caller) {
+        throw new UnsupportedOperationException("only a real index has balances");
     }
 
     @Override

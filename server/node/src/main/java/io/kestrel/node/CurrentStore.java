@@ -2,6 +2,8 @@ package io.kestrel.node;
 
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceBookmark;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Member;
@@ -14,6 +16,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.api.BalanceScan;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.DryRun;
@@ -58,6 +61,12 @@ record CurrentStore(Supplier<EventStore> current, Supplier<@Nullable String> why
     public CompletableFuture<List<String>> keys(
             String family, String start, int limit, Consistency consistency, Caller caller) {
         return current.get().keys(family, start, limit, consistency, caller);
+    }
+
+    @Override
+    public CompletableFuture<BalanceScan> balances(
+            BalanceQuery query, @Nullable BalanceBookmark resume, Consistency consistency, Caller caller) {
+        return current.get().balances(query, resume, consistency, caller);
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceBookmark;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Member;
@@ -17,6 +19,7 @@ import io.kestrel.model.Rule;
 import io.kestrel.model.RuleList;
 import io.kestrel.model.RuleViolations;
 import io.kestrel.node.admission.MemoryAccount;
+import io.kestrel.node.api.BalanceScan;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.Consumers;
 import io.kestrel.node.api.DryRun;
@@ -70,6 +73,12 @@ record NodeStore(
     @Override
     public CompletableFuture<KeyLookup> lookUp(String key, Consistency consistency, Caller caller) {
         return traffic.read(reads.lookUp(key, consistency, caller));
+    }
+
+    @Override
+    public CompletableFuture<BalanceScan> balances(
+            BalanceQuery query, @Nullable BalanceBookmark resume, Consistency consistency, Caller caller) {
+        return traffic.read(reads.balances().open(query, resume, consistency, caller));
     }
 
     @Override

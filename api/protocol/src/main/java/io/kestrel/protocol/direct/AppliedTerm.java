@@ -22,6 +22,7 @@ public final class AppliedTerm {
                     StoreGrpc.getReadMethod(),
                     StoreGrpc.getLookUpMethod(),
                     StoreGrpc.getScanMethod(),
+                    StoreGrpc.getBalancesMethod(),
                     StoreGrpc.getSubscribeMethod(),
                     ConsumersGrpc.getReceiveMethod())
             .map(MethodDescriptor::getFullMethodName)

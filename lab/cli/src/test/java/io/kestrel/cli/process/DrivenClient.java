@@ -62,6 +62,10 @@ final class DrivenClient implements AutoCloseable {
         return call("sum").with("query", json(query));
     }
 
+    Command balances(String rule, String prefix, String... types) {
+        return call("balances").with("rule", rule).with("prefix", prefix).with("types", types);
+    }
+
     Command buy(String seat, String fan) {
         return call("buy").with("seat", seat).with("fan", fan);
     }

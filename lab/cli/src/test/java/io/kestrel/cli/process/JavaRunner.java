@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kestrel.client.Balances;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.decision.Decision;
@@ -11,6 +12,7 @@ import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Consistency;
@@ -25,6 +27,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TagBalance;
 import io.kestrel.model.TimeRange;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
@@ -77,6 +80,7 @@ final class JavaRunner implements Runner {
                                         .first()
                                         .sum()
                                         .toString());
+            case "balances" -> balances(command);
             case "buy" ->
                 decide(
                         command,
@@ -135,6 +139,19 @@ final class JavaRunner implements Runner {
         ArrayNode events = reply.putArray("events");
         result.first().events().forEach(event -> events.add(json(event)));
         return reply;
+    }
+
+    private JsonNode balances(JsonNode command) {
+        var query = new BalanceQuery(
+                command.get("rule").asText(),
+                command.get("prefix").asText(),
+                each(command.get("types"), JsonNode::asText));
+        try (Balances balances = timed(command).balances(query)) {
+            ObjectNode reply = answer("balances").put("head", balances.head().value());
+            ArrayNode lines = reply.putArray("balances");
+            for (TagBalance row : balances) lines.add(ReadScenarios.line(row));
+            return reply;
+        }
     }
 
     private JsonNode subscribe(JsonNode command, Consumer<JsonNode> replies) {

@@ -76,6 +76,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             "$READ", List.of("SeatPaid", "SeatRefunded"),
             "$KEY", List.of("mail", "refund", "mixed"),
             "$CONSUMER", List.of("paid", "refunds", "everything"),
+            "$BALANCES", List.of("payments", "one-refund"),
             "$RULE", List.of("paid", "one-refund"));
 
     private static final String APPENDS = """
@@ -117,6 +118,9 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Store/Scan | scoped | selection:{query:QUERY,mode:COUNT}
             kestrel.v1.Store/Subscribe | scoped | query:QUERY
             kestrel.v1.Store/ListRules | open |
+            kestrel.v1.Store/Balances | scoped | rule:'$BALANCES'
+            kestrel.v1.Store/Balances | scoped | rule:'payments',types:['SeatPaid','$READ']
+            kestrel.v1.Store/Balances | scoped | rule:'payments',resume:{rule:{name:'a',tagPrefix:'fan:',taken:'$READ'},head:3}
             kestrel.v1.Store/ReportView | open | name:'seats',version:1,problem:'SECRET'
             kestrel.v1.Consumers/Put | scoped | name:'NEW_KEY',query:QUERY
             kestrel.v1.Consumers/Put | scoped | name:'$CONSUMER',query:{items:{types:'SeatPaid'}}
@@ -176,6 +180,8 @@ class ScopeMatrixTest extends SecureProcessTest {
             POST /v1/read | scoped | {queries:[{query:{items:[{types:['SeatPaid']}]}},{query:QUERY}]}
             POST /v1/read | closed | {}
             POST /v1/count | scoped | {query:QUERY}
+            POST /v1/balances | scoped | {rule:'$BALANCES'}
+            POST /v1/balances | scoped | {rule:'payments',types:['$READ']}
             POST /v1/sum | scoped | {query:$QUERY}
             GET /v1/subscribe | scoped | ?query=QUERY
             GET /v1/subscribe | closed |
@@ -318,6 +324,7 @@ class ScopeMatrixTest extends SecureProcessTest {
 
     private void fill(KestrelClient admin) {
         admin.admin().setRule(Rule.onPrefix("one-refund", "fan:", 1, "SeatRefunded"));
+        admin.admin().setRule(Rule.onPrefix("payments", "fan:", 9, "SeatPaid"));
         committed(admin.append(Append.of(Event.of("SeatPaid", "a"))));
         committed(admin.append(Append.of(Event.of("MailFailed")).withKey("mail")));
         committed(admin.append(

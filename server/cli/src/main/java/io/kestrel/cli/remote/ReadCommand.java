@@ -95,15 +95,8 @@ public final class ReadCommand implements Runnable {
                     "Print the whole history as JSON, with keys, rules, follow-ups and consumers, for 'kestrel import'. It needs an admin's token.")
     boolean export;
 
-    // Saves the round in which the leader confirms a fresh read, and works without a majority. Off because the answer
-    // may miss acknowledged appends. Use it for displays, or with a position that you know. The gain was not measured,
-    // and no journal entry covers it.
-    @Option(
-            names = "--at-least",
-            paramLabel = "CURSOR",
-            description = "Accept an answer that lags, if it reaches this cursor. 0 accepts any.")
-    @Nullable
-    Long atLeast;
+    @Mixin
+    ReachOption reach = new ReachOption();
 
     @Mixin
     ConnectOptions connection = new ConnectOptions();
@@ -137,7 +130,7 @@ public final class ReadCommand implements Runnable {
     }
 
     private Consistency consistency(KestrelClient client) {
-        return atLeast == null ? Consistency.FRESH : Consistency.atLeast(history.position(client, atLeast));
+        return reach.in(client, history);
     }
 
     private Selection.Mode mode() {

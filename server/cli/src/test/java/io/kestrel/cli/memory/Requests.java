@@ -7,6 +7,7 @@ import io.kestrel.cli.memory.Load.Kept;
 import io.kestrel.gateway.umadb.Uma;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Append;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
@@ -17,6 +18,7 @@ import io.kestrel.model.Read;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.AdminWire;
+import io.kestrel.protocol.BalanceWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
@@ -137,6 +139,16 @@ final class Requests {
             least(STORE + "ListRules", kept);
             http("GET", "/v1/rules", "", kept, "");
         }
+        for (Kept kept : List.of(Kept.WAITING, Kept.UNREAD)) {
+            grpc(
+                    STORE + "Balances",
+                    "",
+                    kept,
+                    BalanceWire.request(BalanceQuery.of("places", ""), Consistency.FRESH, null, null));
+            http("POST", "/v1/balances", "", kept, "{\"rule\":\"places\"}");
+        }
+        var widest = new BalanceQuery("wide0", "", Shapes.WIDEST_RULE.taken());
+        grpc(STORE + "Balances", "widest", Kept.WAITING, BalanceWire.request(widest, Consistency.FRESH, null, null));
         var check = AdminWire.CheckRuleRequest.newBuilder().setRule(RuleWire.toWire(Shapes.WIDEST_RULE));
         grpc(ADMIN + "CheckRule", "widest", Kept.WAITING, check.build());
         grpc(ADMIN + "ChangeRule", "widest", Kept.WAITING, RuleWire.toWire(RuleChange.set(Shapes.WIDEST_RULE)));

@@ -152,6 +152,16 @@ final class Shapes {
         for (List<Event> events : batches) {
             for (int i = 0; i < 8; i++) require(AppendResult.Committed.class, store, Append.of(events), caller);
         }
+        for (int i = 0; i < 8; i++) {
+            String row = "place:" + i + "x".repeat(1000);
+            require(
+                    AppendResult.Committed.class,
+                    store,
+                    Append.of(list(1000, place -> Event.of("Placed", row + place))),
+                    caller);
+        }
+        admin.changeRule(RuleChange.set(Rule.onPrefix("places", "place:", 1, "Placed")), caller)
+                .join();
         for (int i = 0; i < CLOSED_KEYS; i++) {
             String tag = name(i, "\u0100" + ESCAPED.repeat(Limits.NAME_BYTES - 8));
             var overTheLimit = new Append(

@@ -369,6 +369,10 @@ public final class Call {
                                 .join());
     }
 
+    public BalanceCalls balances() {
+        return new BalanceCalls(this, admission.store(), caller, this::openSlot);
+    }
+
     public FollowUpCalls followUps(Administration admin) {
         return new FollowUpCalls(admin.followUps(), permit, numbering(), caller);
     }
@@ -443,13 +447,7 @@ public final class Call {
     /** As {@link #scan}, for events of which the caller will be told nothing but a position. */
     public boolean scanBeyondScope(Snapshot snapshot, Selection selection, PageSink sink) {
         var sentAtNanos = new AtomicLong(System.nanoTime());
-        // A client takes silence for a dead node, so a long search sends empty pages.
-        Runnable whileSearching = () -> {
-            if (System.nanoTime() - sentAtNanos.get() < LONGEST_SILENCE_NANOS || !writable.getAsBoolean()) return;
-            sink.accept(List.of(), false);
-            sentAtNanos.set(System.nanoTime());
-        };
-        try (PagePool.Slot slot = openSlot(whileSearching)) {
+        try (PagePool.Slot slot = openSlot(keepAlive(sentAtNanos, () -> sink.accept(List.of(), false)))) {
             // The timeout bounds the wait for the start of an answer.
             if (!hasScanned) slot.beginBy(caller.deadlineNanos());
             hasScanned = true;
@@ -475,6 +473,15 @@ public final class Call {
                         .limit(left);
             }
         }
+    }
+
+    /** A client takes silence for a dead node, so a long search sends empty pages. */
+    Runnable keepAlive(AtomicLong sentAtNanos, Runnable sendEmptyPage) {
+        return () -> {
+            if (System.nanoTime() - sentAtNanos.get() < LONGEST_SILENCE_NANOS || !writable.getAsBoolean()) return;
+            sendEmptyPage.run();
+            sentAtNanos.set(System.nanoTime());
+        };
     }
 
     /**

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Memory for the pages that long reads and subscriptions are sending. They are a group of their own in the account, so
@@ -203,7 +204,8 @@ final class PagePool {
             Matches matches;
             if (catchingUp) awaitLongTurn();
             try {
-                matches = readWithRoom(page);
+                matches = readWithRoom(
+                        () -> inTurn(page, nanosUntil(beginByNanos)), read -> AnswerSize.of(read.events()));
             } finally {
                 if (catchingUp) longReaders.release();
                 beginByNanos = OptionalLong.empty();
@@ -212,18 +214,30 @@ final class PagePool {
             return matches;
         }
 
-        private Matches readWithRoom(Supplier<Matches> page) {
+        /** For a page that another thread reads. It queues as a stream that is catching up does, and holds up no short read. */
+        <T> T await(Supplier<T> page, ToLongFunction<T> bytesOf) {
+            awaitSent.run();
+            sent();
+            awaitLongTurn();
+            try {
+                return readWithRoom(page, bytesOf);
+            } finally {
+                longReaders.release();
+            }
+        }
+
+        private <T> T readWithRoom(Supplier<T> page, ToLongFunction<T> bytesOf) {
             while (!tryReserve(charge, beginByNanos)) {
                 requireOpen.run();
                 if (nanosUntil(beginByNanos) <= 0) throw AdmissionControl.waitedTooLong();
             }
             long heldBytes = 0;
             try {
-                Matches matches = inTurn(page, nanosUntil(beginByNanos));
-                heldBytes = heldBy(AnswerSize.of(matches.events()));
+                T read = page.get();
+                heldBytes = heldBy(bytesOf.applyAsLong(read));
                 readAtNanos = System.nanoTime();
                 sending = heldBytes > 0;
-                return matches;
+                return read;
             } finally {
                 charge.resize(heldBytes);
             }

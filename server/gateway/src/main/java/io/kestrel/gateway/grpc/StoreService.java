@@ -49,6 +49,7 @@ final class StoreService {
                     views.add(ViewWire.fromWire(report));
                     return Wire.ViewReported.getDefaultInstance();
                 })
+                .streaming(BalancesMethod.ENCODED, BalancesMethod::serve)
                 .streaming(PageCodec.SCAN, StoreService::scan)
                 .streaming(PageCodec.SUBSCRIBE, StoreService::subscribe);
     }
@@ -87,7 +88,7 @@ final class StoreService {
                 call.rules(request.getAfter(), consistency(request.hasAtLeast(), request.getAtLeast(), call)));
     }
 
-    private static Consistency consistency(boolean hasAtLeast, long atLeast, Call call) {
+    static Consistency consistency(boolean hasAtLeast, long atLeast, Call call) {
         return call.numbering().consistency(FromWire.consistency(hasAtLeast, atLeast));
     }
 

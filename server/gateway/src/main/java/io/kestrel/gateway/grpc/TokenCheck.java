@@ -21,6 +21,7 @@ final class TokenCheck {
             Map.entry("kestrel.v1.Store/Append", Grant.APPEND),
             Map.entry("kestrel.v1.Store/Abandon", Grant.APPEND),
             Map.entry("kestrel.v1.Store/ListRules", Grant.READ),
+            Map.entry("kestrel.v1.Store/Balances", Grant.READ),
             Map.entry("kestrel.v1.Store/Read", Grant.READ),
             Map.entry("kestrel.v1.Store/LookUp", Grant.READ),
             Map.entry("kestrel.v1.Store/Scan", Grant.READ),

@@ -40,6 +40,7 @@ final class StoreRoutes {
                         .nonBlocking(),
                 figure("/v1/count", Selection.Mode.COUNT),
                 figure("/v1/sum", Selection.Mode.SUM),
+                Route.post("/v1/balances", BalancesRoute::serve).needing(Grant.READ),
                 Route.post("/v1/explain", StoreRoutes::explain).needing(Grant.READ),
                 Route.get("/v1/lookup", StoreRoutes::lookUp, "key", "consistency", "atLeast"),
                 Route.get(

@@ -130,6 +130,48 @@ paths:
           description: The sum and its head.
           content: {application/json: {schema: {$ref: "#/components/schemas/Matches"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/balances:
+    post:
+      operationId: balances
+      summary: Every tag under a prefix whose balance under a rule is not zero
+      description: The token must read the rule's types, and those in `types`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [rule]
+              properties:
+                rule: {type: string}
+                prefix: {type: string, description: "Without it, all tags that the rule covers."}
+                types: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Name"}, description: "Without it, the rule's."}
+                consistency: {$ref: "#/components/schemas/Consistency"}
+                atLeast: {$ref: "#/components/schemas/Cursor"}
+      responses:
+        "200":
+          description: All of them as of `head`, in the order of their bytes. A long answer is streamed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [balances, head]
+                properties:
+                  balances:
+                    type: array
+                    items:
+                      type: object
+                      required: [tag, balance]
+                      properties:
+                        tag: {type: string}
+                        balance: {type: integer, description: A sum may need 128 bits.}
+                        type: {type: string, description: "Of the tag's newest event of `types`, if it has one."}
+                        position: {$ref: "#/components/schemas/Position"}
+                        cursor: {$ref: "#/components/schemas/Cursor"}
+                  head: {$ref: "#/components/schemas/Position"}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/explain:
     post:
       operationId: explain

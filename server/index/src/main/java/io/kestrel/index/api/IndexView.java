@@ -1,9 +1,14 @@
 package io.kestrel.index.api;
 
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.TagBalance;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +64,25 @@ public interface IndexView {
 
     /** The first {@code limit} tags with this prefix that come after {@code after}. Some may have no event through the head. */
     List<String> tags(String prefix, String after, int limit);
+
+    /**
+     * Shows the balances that are not zero among the next few tags, in the order of their bytes. It reads the files in that order too.
+     *
+     * @param query as {@link BalanceQuery#under} gives it
+     * @param through the head that they are as of, which may be an earlier one than this view's
+     * @param mostTags how many it may hold at once
+     * @param goesOn is asked after each tag
+     * @return the last tag that it has looked at, or null if none is left. It may have no event of the rule's types.
+     */
+    @Nullable
+    String balances(
+            Rule rule,
+            BalanceQuery query,
+            long through,
+            String afterTag,
+            int mostTags,
+            Consumer<TagBalance> found,
+            BooleanSupplier goesOn);
 
     /**
      * Where the append with this idempotency key landed, if that is at or before {@link #head()}, or why the key is closed.

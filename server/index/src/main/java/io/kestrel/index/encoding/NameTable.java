@@ -207,15 +207,16 @@ public final class NameTable {
         return Arrays.copyOfRange(bytes, limits[number], limits[number + 1]);
     }
 
-    /** It goes by the slots, since only they tell a reader that a name has been written. */
+    /** Only the slots tell a reader that a name has been written, and so all before it. Both passes go through memory in order. */
     public void forEachWithPrefix(byte[] prefix, Consumer<byte[]> action) {
         long[] table = slots;
-        for (int at = 0; at < table.length; at++) {
-            int number = numberIn((long) SLOT.getAcquire(table, at));
-            if (number == ABSENT) continue;
-            int[] limits = bounds;
+        int last = ABSENT;
+        for (int at = 0; at < table.length; at++) last = Math.max(last, numberIn((long) SLOT.getAcquire(table, at)));
+        int[] limits = bounds;
+        byte[] names = bytes;
+        for (int number = 0; number <= last; number++) {
             int end = Math.min(limits[number] + prefix.length, limits[number + 1]);
-            if (Arrays.equals(bytes, limits[number], end, prefix, 0, prefix.length)) action.accept(name(number));
+            if (Arrays.equals(names, limits[number], end, prefix, 0, prefix.length)) action.accept(name(number));
         }
     }
 

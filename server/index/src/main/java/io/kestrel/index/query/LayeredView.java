@@ -1,5 +1,7 @@
 package io.kestrel.index.query;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.index.api.AmountSum;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
@@ -18,12 +20,17 @@ import io.kestrel.index.memtable.Layers;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.Cursor.Walk;
 import io.kestrel.index.tags.TagSummaries;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Int128;
 import io.kestrel.model.Newest;
 import io.kestrel.model.Query;
+import io.kestrel.model.Rule;
+import io.kestrel.model.TagBalance;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +180,27 @@ public record LayeredView(
     public List<String> tags(String prefix, String after, int limit) {
         requireUsable();
         return new TagListing(prefix, after, limit).from(memory.layers(), files);
+    }
+
+    @Override
+    public @Nullable String balances(
+            Rule rule,
+            BalanceQuery query,
+            long through,
+            String afterTag,
+            int mostTags,
+            Consumer<TagBalance> found,
+            BooleanSupplier goesOn) {
+        requireUsable();
+        check(through <= head(), "position %d is beyond this view's head, %d", through, head());
+        var listing = new SummaryListing(
+                query.prefix(), afterTag, rule.isPrefix() ? mostTags : 1, memory.layers(), files, through);
+        var balances = new SummaryBalances(this, typeCodes, rule, query.types(), through);
+        while (listing.next()) {
+            if (balances.of(listing.tag(), listing.summary()) instanceof TagBalance balance) found.accept(balance);
+            if (!goesOn.getAsBoolean()) break;
+        }
+        return listing.hasEnded() || !rule.isPrefix() ? null : listing.tag();
     }
 
     @Override

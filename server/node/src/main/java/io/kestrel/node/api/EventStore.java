@@ -2,6 +2,8 @@ package io.kestrel.node.api;
 
 import io.kestrel.model.Ancestor;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceBookmark;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
@@ -62,6 +64,14 @@ public interface EventStore {
 
     /** The rules whose names come after {@code afterName}, as many as fit in one answer. */
     CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller);
+
+    /**
+     * Fixes a head and a rule, from which balances can be drawn a page at a time.
+     *
+     * @param resume has both already. The consistency must reach its head.
+     */
+    CompletableFuture<BalanceScan> balances(
+            BalanceQuery query, @Nullable BalanceBookmark resume, Consistency consistency, Caller caller);
 
     /** Those of the names whose rules are in force, and pass the test. */
     CompletableFuture<Set<String>> rulesThat(

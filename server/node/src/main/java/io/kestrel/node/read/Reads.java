@@ -49,6 +49,7 @@ public final class Reads {
     private final FairPool pool;
     private final ColdLookUps coldLookUps;
     private final Failures failures;
+    private final BalanceReads balances;
     private final Queue<Runnable> awaitingNextView = new ConcurrentLinkedQueue<>();
 
     public Reads(Readiness readiness, AppliedLog applied, IndexedLog indexed, ReadIndex readIndex, Workers workers) {
@@ -59,6 +60,7 @@ public final class Reads {
         this.pool = workers.reads();
         this.coldLookUps = workers.coldLookUps();
         this.failures = workers.failures();
+        this.balances = new BalanceReads(this, readiness, indexed, pool);
         indexed.onAdvance(this::signalNextView);
     }
 
@@ -172,6 +174,10 @@ public final class Reads {
 
     public CompletableFuture<RuleList> rules(String afterName, Consistency consistency, Caller caller) {
         return inPool(consistency, caller, view -> RuleReads.list(view, afterName));
+    }
+
+    public BalanceReads balances() {
+        return balances;
     }
 
     public CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller) {
