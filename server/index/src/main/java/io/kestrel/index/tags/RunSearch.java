@@ -8,6 +8,7 @@ import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.index.tags.Demand.Met;
 import io.kestrel.index.tags.RunPartition.Part;
 import io.kestrel.log.io.PageLoad;
+import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -197,6 +198,11 @@ final class RunSearch {
 
     private record Load(RunSearch search, Run run, long offset, int length, boolean isBlock) implements PageLoad {
         @Override
+        public PendingReads disk() {
+            return search.database.pendingReads();
+        }
+
+        @Override
         public void start() {
             int noted = search.database.pendingReads().begin();
             try {
@@ -214,6 +220,11 @@ final class RunSearch {
 
     /** Of the one block that a summary lacks. It spares the look-up a second search of the other runs, whose sum is in {@code others}. */
     private record LastLoad(Load block, TermProbe others, long through, boolean isOfOldest) implements PageLoad {
+        @Override
+        public PendingReads disk() {
+            return block.disk();
+        }
+
         @Override
         public void start() {
             block.start();

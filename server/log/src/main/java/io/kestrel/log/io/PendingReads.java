@@ -43,6 +43,11 @@ public final class PendingReads {
         return note() | (capped ? CAPPED : 0);
     }
 
+    /** For a {@link PageLoad}. Returns what ends the reservation, or null while the disk has all the reads that it should. */
+    public @Nullable Runnable tryReserve() {
+        return cap == null ? () -> {} : cap.tryReserve();
+    }
+
     /** If every slot is taken this read goes unnoted, since those are older. */
     private int note() {
         long now = System.nanoTime() | 1;

@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  * Caps the reads that clients' requests have under way on one disk. More would gain few reads a second, and each sync of the log
  * would queue behind them all. A slot is for one read and goes to whoever has waited longest, so a costly query takes turns with the others.
  *
- * <p>Only threads that have called {@link #capThisThread} take slots. Event loops, replication and indexing never wait here.
+ * <p>Only threads that have called {@link #capThisThread} wait for slots. Event loops, replication and indexing never do. Threads that
+ * read in batches {@link #tryReserve} them: half are theirs alone, since a page keeps its slot until its batch is collected, and
+ * they get the others while nobody waits.
  */
 public final class ReadSlots {
     static final int SLOTS = 16;
+    static final int SLOTS_WITH_BATCHES = 2 * SLOTS;
 
     /** A read that has taken this long loses its slot, so that hung ones cannot shut out the rest. */
     private static final Duration OVERDUE = Duration.ofMillis(100);
@@ -39,7 +42,7 @@ public final class ReadSlots {
     }
 
     /** When each was taken, or 0. */
-    private final AtomicLongArray takenNanos = new AtomicLongArray(SLOTS * SPACING);
+    private final AtomicLongArray takenNanos = new AtomicLongArray(SLOTS_WITH_BATCHES * SPACING);
 
     private final Queue<Reader> waiters = new ConcurrentLinkedQueue<>();
     private final long overdueNanos;
@@ -71,7 +74,7 @@ public final class ReadSlots {
     boolean enter() {
         if (!(CAPPED.get() instanceof Reader reader) || reader.slot != NO_SLOT) return false;
         reader.takenNanos = now();
-        if (waiters.isEmpty()) reader.slot = claim(reader.takenNanos);
+        if (waiters.isEmpty()) reader.slot = claim(0, reader.takenNanos);
         if (reader.slot == NO_SLOT) await(reader);
         return true;
     }
@@ -95,10 +98,23 @@ public final class ReadSlots {
         handOut();
     }
 
+    /** Returns what gives the slot back, or null if there is none to be had now. */
+    @Nullable
+    Runnable tryReserve() {
+        long now = now();
+        int own = claim(SLOTS, now);
+        int slot = own == NO_SLOT && waiters.isEmpty() ? claim(0, now) : own;
+        if (slot == NO_SLOT) return null;
+        return () -> {
+            takenNanos.compareAndSet(slot, now, 0);
+            handOut();
+        };
+    }
+
     private void handOut() {
         while (!waiters.isEmpty()) {
             long now = now();
-            int slot = claim(now);
+            int slot = claim(0, now);
             if (slot == NO_SLOT) return;
             if (waiters.poll() instanceof Reader next) {
                 next.takenNanos = now;
@@ -108,10 +124,10 @@ public final class ReadSlots {
         }
     }
 
-    private int claim(long now) {
+    private int claim(int from, long now) {
         long first = Thread.currentThread().threadId();
         for (int tried = 0; tried < SLOTS; tried++) {
-            int slot = (int) ((first + tried) % SLOTS) * SPACING;
+            int slot = (from + (int) ((first + tried) % SLOTS)) * SPACING;
             long taken = takenNanos.get(slot);
             if ((taken == 0 || now - taken > overdueNanos) && takenNanos.compareAndSet(slot, taken, now)) return slot;
         }

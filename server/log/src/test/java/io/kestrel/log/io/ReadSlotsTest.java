@@ -93,6 +93,27 @@ class ReadSlotsTest {
     }
 
     @Test
+    void batchesComeOutOfTheSameBudgetAndYieldToThoseWhoWait() throws Exception {
+        List<Runnable> reserved = new ArrayList<>();
+        while (reads.tryReserve() instanceof Runnable reservation) reserved.add(reservation);
+        assertThat(reserved).hasSize(ReadSlots.SLOTS_WITH_BATCHES);
+        var waiting = new Capped<>(() -> reads.begin()).seenWaiting();
+
+        reserved.getLast().run();
+
+        waiting.result.get();
+        assertThat(reads.tryReserve()).isNull();
+    }
+
+    @Test
+    void poolsCannotShutBatchesOut() throws Exception {
+        takeAll(reads);
+        new Capped<>(() -> reads.begin()).seenWaiting();
+
+        assertThat(reads.tryReserve()).isNotNull();
+    }
+
+    @Test
     void otherThreadsDoNotWait() throws Exception {
         takeAll(reads);
 

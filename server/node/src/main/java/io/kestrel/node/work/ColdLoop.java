@@ -20,11 +20,10 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread of {@link ColdLookUps}. In each turn it asks the disk for the pages of one batch of requests, and finishes the batch
- * before, whose pages have come meanwhile.
+ * One thread of {@link ColdLookUps}. In each turn it collects the pages of one batch of requests, asks the disk for those of the
+ * next, as far as the disk's budget of reads allows, and finishes the first batch meanwhile.
  */
 final class ColdLoop implements AutoCloseable {
-    /** Two batches are under way at most. With more, the log's syncs would queue behind them. */
     static final int BATCH = 16;
     /** A request learns of its missing pages one at a time, and begins again after each. */
     static final int MOST_LOADS_OF_A_REQUEST = 8;
@@ -55,13 +54,16 @@ final class ColdLoop implements AutoCloseable {
     private final Queue<Waiter> inbox = new MpscUnboundedArrayQueue<>(1024);
     /** In the order of the clients' turns. No queue is empty. */
     private final SequencedMap<Long, Queue<Waiter>> byClient = new LinkedHashMap<>();
-    /** Those that have had their turn, and need a further page. They go first, or that turn might be wasted. */
+    /** Those that have had their turn, and need a further page or a slot for their read. They go first, or that turn might be wasted. */
     private final List<Waiter> begun = new ArrayList<>();
 
     private final AtomicInteger backlog = new AtomicInteger();
     private final Deadlines deadlines;
     private final Runner loop;
     private List<Waiter> started = List.of();
+    /** One for each that has been started. */
+    private final List<Runnable> reservations = new ArrayList<>(BATCH);
+
     private volatile long readingSinceNanos = NOT_READING;
 
     ColdLoop(int number, Deadlines deadlines, Consumer<Throwable> onFatal) {
@@ -99,24 +101,41 @@ final class ColdLoop implements AutoCloseable {
                     .add(waiter);
 
         List<Waiter> earlier = started;
-        started = nextBatch();
         readingSinceNanos = deadlines.env().nanoTime() | 1;
-        for (Waiter waiter : started) waiter.load.start();
         // Once the last has come the others mostly have, so the thread sleeps only once.
         earlier.reversed().forEach(ColdLoop::finishLoad);
+        reservations.forEach(Runnable::run);
+        reservations.clear();
+        boolean diskIsFull = !startWithinBudget(nextBatch());
         readingSinceNanos = NOT_READING;
         earlier.forEach(this::resume);
 
+        if (diskIsFull) return REST_NANOS;
         if (started.size() == BATCH) return Loop.AGAIN;
         if (started.isEmpty()) return begun.isEmpty() ? Loop.UNTIL_SIGNALLED : Loop.AGAIN;
         // A lone request waits only for its read.
         return started.size() + earlier.size() == 1 ? Loop.AGAIN : REST_NANOS;
     }
 
+    /** Returns false if some must wait for the next turn. */
+    private boolean startWithinBudget(List<Waiter> batch) {
+        for (Waiter waiter : batch) {
+            if (!(waiter.load.disk().tryReserve() instanceof Runnable reservation)) break;
+            reservations.add(reservation);
+            waiter.load.start();
+        }
+        started = batch.subList(0, reservations.size());
+        begun.addAll(0, batch.subList(started.size(), batch.size()));
+        return started.size() == batch.size();
+    }
+
     private List<Waiter> nextBatch() {
         List<Waiter> batch = new ArrayList<>(BATCH);
-        batch.addAll(begun);
-        begun.clear();
+        List<Waiter> first = begun.subList(0, Math.min(BATCH, begun.size()));
+        for (Waiter waiter : first) {
+            if (waiter.request.get() != null) batch.add(waiter);
+        }
+        first.clear();
         while (batch.size() < BATCH && byClient.pollFirstEntry() instanceof Map.Entry<Long, Queue<Waiter>> client) {
             Waiter waiter = client.getValue().remove();
             backlog.decrementAndGet();

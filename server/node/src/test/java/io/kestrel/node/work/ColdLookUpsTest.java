@@ -54,7 +54,7 @@ class ColdLookUpsTest {
     }
 
     @Test
-    void readsOverlapUpToTwoBatchesAndAFloodHoldsUpNoOtherClient() {
+    void readsOverlapUpToABatchAndAFloodHoldsUpNoOtherClient() {
         diskAnswers.complete(null);
         List<Request> flood =
                 IntStream.range(0, 500).mapToObj(n -> new Request(1, 1 + n % 3)).toList();
@@ -71,7 +71,7 @@ class ColdLookUpsTest {
 
         assertThat(flood).allMatch(request -> request.end.join() == End.DONE);
         assertThat(ended.indexOf(modest)).isBetween(1, 2);
-        assertThat(mostUnderWay).hasValue(2 * ColdLoop.BATCH);
+        assertThat(mostUnderWay).hasValue(ColdLoop.BATCH);
     }
 
     @Test
