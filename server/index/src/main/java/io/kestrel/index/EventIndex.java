@@ -153,7 +153,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** Until then look-ups cost more, so the upkeep saves more processor time than it takes. */
     private boolean isUpkeepRoutine() {
-        return keyFilter.isWarm() && summaries.isWhole();
+        return keyFilter.isWarm() && summaries.isWarm();
     }
 
     /** Leaves it to the caller to drive the {@link #flusher()}, as a simulation does. */
@@ -310,7 +310,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** Whether appends cost it several reads of the disk, since it is larger than its cache and lacks its filter of keys or its summaries. */
     public boolean isCold() {
-        return !(keyFilter.isWarm() && summaries.isWhole())
+        return !(keyFilter.isWarm() && summaries.isWarm())
                 && flushedThrough() - originPosition > cacheBytes / BYTES_PER_EVENT;
     }
 

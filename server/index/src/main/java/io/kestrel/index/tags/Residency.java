@@ -2,9 +2,9 @@ package io.kestrel.index.tags;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
-import io.kestrel.index.tags.Demand.Need;
-import io.kestrel.index.tags.Demand.Saving;
 import io.kestrel.index.tags.RunPartition.Part;
+import io.kestrel.index.tags.TagDemand.Need;
+import io.kestrel.index.tags.TagDemand.Saving;
 import io.kestrel.log.io.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses which parts of the runs are held in memory. What saves the most reads for each byte gets room first, and is loaded first:
- * the younger runs' filters and fences, the oldest run's fences, the blocks that the operator has asked for, what the {@link Demand}
+ * the younger runs' filters and fences, the oldest run's fences, the blocks that the operator has asked for, what the {@link TagDemand}
  * calls for, the oldest run's filters, and then blocks, youngest first.
  */
 final class Residency {

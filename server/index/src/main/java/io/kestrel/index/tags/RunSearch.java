@@ -5,8 +5,8 @@ import static io.kestrel.index.tags.Sections.PAGE_BYTES;
 
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.rocks.IndexStore;
-import io.kestrel.index.tags.Demand.Met;
 import io.kestrel.index.tags.RunPartition.Part;
+import io.kestrel.index.tags.TagDemand.Met;
 import io.kestrel.log.io.PageLoad;
 import io.kestrel.log.io.PendingReads;
 import java.io.IOException;
@@ -30,12 +30,12 @@ final class RunSearch {
 
     private final IndexStore database;
     private final ObjLongConsumer<TermProbe> onLoaded;
-    private final Demand demand;
+    private final TagDemand demand;
     private final RunPageCache cache;
     private final LongAdder reads = new LongAdder();
 
     /** @param onLoaded gets each summary that a {@link PageLoad} has completed, and the position at which its runs end */
-    RunSearch(IndexStore database, long cacheBytes, Demand demand, ObjLongConsumer<TermProbe> onLoaded) {
+    RunSearch(IndexStore database, long cacheBytes, TagDemand demand, ObjLongConsumer<TermProbe> onLoaded) {
         this.demand = demand;
         this.onLoaded = onLoaded;
         this.database = database;

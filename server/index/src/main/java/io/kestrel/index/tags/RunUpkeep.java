@@ -62,7 +62,7 @@ final class RunUpkeep {
 
     private final TagDirectory directory;
     private final Residency residency;
-    private final Demand demand;
+    private final TagDemand demand;
     private final IndexFiles files;
     /** The one with the youngest runs is first. */
     private final Deque<Job> jobs = new ArrayDeque<>();
@@ -83,7 +83,7 @@ final class RunUpkeep {
 
     private boolean closed;
 
-    RunUpkeep(TagDirectory directory, Residency residency, Demand demand, IndexFiles files) {
+    RunUpkeep(TagDirectory directory, Residency residency, TagDemand demand, IndexFiles files) {
         this.directory = directory;
         this.residency = residency;
         this.demand = demand;

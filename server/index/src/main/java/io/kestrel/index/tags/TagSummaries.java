@@ -64,7 +64,7 @@ public final class TagSummaries implements DerivedStructure {
         long pageCacheBytes = options.tagDirectoryBytes() / 4;
         this.files = files;
         this.cache = new SummaryCache(options.summaryCacheBytes(), flushed.through());
-        var demand = new Demand(database.folder());
+        var demand = new TagDemand(database.folder());
         this.search = new RunSearch(database, pageCacheBytes, demand, cache::offer);
         this.residency = new Residency(options, options.tagDirectoryBytes() - pageCacheBytes);
         try {

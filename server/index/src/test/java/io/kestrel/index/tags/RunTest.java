@@ -69,7 +69,7 @@ class RunTest {
             for (var load : new Residency(IndexOptions.TINY, (seed - 1) * 300_000).plan(chain, List.of()))
                 load.perform();
             var search = new RunSearch(
-                    new SimulatedFiles().open(IndexOptions.TINY), 200_000, new Demand(folder), (_, _) -> {});
+                    new SimulatedFiles().open(IndexOptions.TINY), 200_000, new TagDemand(folder), (_, _) -> {});
             for (byte[] known : all.keySet()) {
                 for (byte[] name : List.of(known, name(random))) {
                     TermProbe probe = new TermProbe().aimAt(name, 0, name.length);
@@ -96,7 +96,8 @@ class RunTest {
         }
         Run merged = write(0, runs.size(), new MergedSummaries(runs, true));
         merged.takeOverFrom(runs);
-        var search = new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 0, new Demand(folder), (_, _) -> {});
+        var search =
+                new RunSearch(new SimulatedFiles().open(IndexOptions.TINY), 0, new TagDemand(folder), (_, _) -> {});
 
         for (int packed = 0; packed <= merged.partitions().size(); packed++) {
             if (packed > 0) new Residency.Load(merged, packed - 1, Part.COUNTS).perform();

@@ -18,7 +18,7 @@ import java.util.List;
  * Learns from look-ups which tags are worth memory, by their first word, such as {@code fan:}. It goes by the reads that they cause,
  * so tags that are asked for as often but share pages, as a show's seats do, earn far less. It is a hint, and changes no answer.
  */
-final class Demand {
+final class TagDemand {
     /** One name in so many is watched. */
     private static final int SAMPLED = 16;
     /** Among those that are watched. Fewer may be the first reads of pages that then stay cached. */
@@ -69,7 +69,7 @@ final class Demand {
     private int savedVersion;
 
     /** Begins with what was last saved in the folder, if that can be read. */
-    Demand(Path folder) {
+    TagDemand(Path folder) {
         file = new CheckedFile(folder.resolve(FILE), 1);
         try {
             file.read().map(ByteBuffer::wrap).ifPresent(this::decode);
@@ -105,7 +105,7 @@ final class Demand {
     private Need admit(Need need) {
         if (needs.size() == MOST_NEEDS)
             needs.remove(needs.stream()
-                    .min(Comparator.comparingDouble(Demand::savedReads))
+                    .min(Comparator.comparingDouble(TagDemand::savedReads))
                     .orElseThrow());
         needs.add(need);
         return need;
