@@ -69,7 +69,11 @@ public final class BugPlanter implements ClassFileTransformer {
 
     /** Fails if the store has changed so that the bug could not be planted, which would look like a blind checker. */
     static void requireSoil(Bug bug) throws ClassNotFoundException {
-        for (Bug.Change change : bug.changes) {
+        requireSoil(bug.changes);
+    }
+
+    static void requireSoil(List<Bug.Change> changes) throws ClassNotFoundException {
+        for (Bug.Change change : changes) {
             var type = Class.forName("io.kestrel." + change.type(), false, BugPlanter.class.getClassLoader());
             assertThat(type.getDeclaredMethods())
                     .as("the methods of %s", type)
@@ -84,7 +88,11 @@ public final class BugPlanter implements ClassFileTransformer {
     @Override
     public byte @Nullable [] transform(
             ClassLoader loader, @Nullable String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
-        if (name == null || !name.startsWith("io/kestrel/")) return null;
+        return name == null || !name.startsWith("io/kestrel/") ? null : plant(name, bytes);
+    }
+
+    /** @param name with slashes */
+    byte[] plant(String name, byte[] bytes) {
         byte[] planted = bytes;
         for (Bug.Change change : changes) {
             if (name.replace('/', '.').equals("io.kestrel." + change.type())) {

@@ -1,0 +1,27 @@
+package io.kestrel.lab.cli.simulation;
+
+import io.kestrel.model.Member;
+import org.jspecify.annotations.Nullable;
+
+/** What outlasts a node's process. */
+final class Machine {
+    final Member member;
+
+    /** Null while it is down. */
+    @Nullable
+    Node node;
+
+    /** Its index has lost some tags and keys, until it is audited. */
+    boolean hasWrongIndex;
+
+    boolean isIndexDisputed;
+
+    Machine(String id, boolean votes) {
+        member = new Member(id, id + ":1", "", "", votes);
+    }
+
+    @Override
+    public String toString() {
+        return member.id();
+    }
+}

@@ -1,0 +1,88 @@
+package io.kestrel.lab.cli.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.lab.check.Promise;
+import io.kestrel.lab.cli.simulation.Simulation;
+import io.kestrel.lab.cli.torture.Bug.Gutted;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The simulation of the append path finds these within its first seeds, and always with the same one. */
+@Tag("slow")
+class PlantedInSimulationTest {
+    private static final int MOST_SEEDS = 150;
+
+    enum Mistake {
+        WINDOW_FORGETS_TOO_SOON(Promise.CONDITIONAL, new Gutted("sequencer.Window", "meets", 1)),
+        ENDED_EPOCH_DECLINES(Promise.DECLINED_IS_TRUE, new Gutted("node.commit.Epoch", "hasEnded")),
+        LEADER_ASKS_NO_SECOND_INDEX(Promise.CONDITIONAL, new Gutted("node.confirm.CrossCheck", "areNeeded")),
+        REFUSED_GOES_ON(Promise.REFUSED_WAS_NOT_APPLIED, new Gutted("node.commit.PendingAppend", "letGo", 1)),
+        LOST_CALL_NEVER_ARRIVED(
+                Promise.REFUSED_WAS_NOT_APPLIED, new Gutted("consensus.peer.PeerCallException", "mayHaveArrived")),
+        ORDER_IS_IGNORED(Promise.REAL_TIME_ORDER, new Gutted("node.commit.OrderGate", "holds")),
+        LOST_BATCH_STOPS_THE_LEADER(Promise.EVERY_CALL_SETTLES, new Gutted("node.commit.Epochs", "beginAfterBarrier"));
+
+        final Promise breaks;
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        final List<Bug.Change> changes;
+
+        Mistake(Promise breaks, Bug.Change... changes) {
+            this.breaks = breaks;
+            this.changes = List.of(changes);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theSimulationCatches(Mistake mistake, @TempDir Path folder) throws ReflectiveOperationException {
+        BugPlanter.requireSoil(mistake.changes);
+        long seed = (Long) new Planted(mistake.changes)
+                .loadClass(Simulation.class.getName())
+                .getMethod("firstSeedThatBreaks", Path.class, String.class, int.class)
+                .invoke(null, folder, mistake.breaks.name(), MOST_SEEDS);
+
+        // A large number warns of a miss to come.
+        System.out.printf("%s: seed %d%n", mistake, seed);
+        assertThat(seed)
+                .as("the first seed in which %s breaks %s", mistake, mistake.breaks)
+                .isPositive();
+    }
+
+    /** Loads a copy of the store, and of the simulation, that has the bug. */
+    private static final class Planted extends ClassLoader {
+        private final BugPlanter planter;
+
+        Planted(List<Bug.Change> changes) {
+            super(Planted.class.getClassLoader());
+            planter = new BugPlanter(changes);
+        }
+
+        @Override
+        protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (!name.startsWith("io.kestrel.")) return super.loadClass(name, resolve);
+            synchronized (getClassLoadingLock(name)) {
+                return findLoadedClass(name) instanceof Class<?> loaded ? loaded : findClass(name);
+            }
+        }
+
+        @Override
+        protected Class<?> findClass(String name) throws ClassNotFoundException {
+            String path = name.replace('.', '/');
+            try (InputStream in = getParent().getResourceAsStream(path + ".class")) {
+                if (in == null) throw new ClassNotFoundException(name);
+                byte[] bytes = planter.plant(path, in.readAllBytes());
+                return defineClass(name, bytes, 0, bytes.length);
+            } catch (IOException e) {
+                throw new ClassNotFoundException(name, e);
+            }
+        }
+    }
+}
