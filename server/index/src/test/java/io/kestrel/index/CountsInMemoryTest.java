@@ -169,7 +169,7 @@ class CountsInMemoryTest {
     }
 
     private static long price(int buyer) {
-        return 10 + buyer % 5;
+        return 10L + buyer % 5;
     }
 
     private static String tag(int buyer) {
