@@ -72,6 +72,17 @@ async def read(client: AsyncClient, call: Json) -> str:
     return digest((await client.read(Query.of(tags=call["tag"]))).events)
 
 
+async def by_time(client: AsyncClient, call: Json) -> str:
+    since, until = (datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=call[end]) for end in ("since", "until"))
+    return digest((await client.read(Query.of(tags=call["tag"]), since=since, until=until)).events)
+
+
+async def balances(client: AsyncClient, call: Json) -> str:
+    rows = (await client.balances(call["rule"], call["tag"], types=call["types"])).balances
+    names = zlib.crc32("".join([f"{row.tag}{row.type}" for row in rows]).encode())
+    return f"{len(rows)}/{names}/{sum(row.balance * (row.position or 0) for row in rows)}"
+
+
 async def subscribe(client: AsyncClient, call: Json) -> str:
     events: list[StoredEvent] = []
     async with asyncio.timeout(TIMEOUT_SECONDS), aclosing(client.subscribe(Query.of(tags=call["tag"]))) as stream:
@@ -119,6 +130,8 @@ OPERATIONS: dict[str, Callable[[AsyncClient, Json], Awaitable[str]]] = {
     "decide": decide,
     "read": read,
     "subscribe": subscribe,
+    "by-time": by_time,
+    "balances": balances,
     "follow": follow,
     "charge": charge,
     "sum": sum_amounts,

@@ -14,6 +14,10 @@ interface Call {
   history?: string;
   count: number;
   after: number;
+  since: number;
+  until: number;
+  rule: string;
+  types: string[];
 }
 
 interface Batch {
@@ -101,6 +105,15 @@ const operations: Record<string, (call: Call) => Promise<string>> = {
   },
 
   read: async ({ tag }) => digest((await kestrel.read({ tags: [tag] })).events),
+
+  "by-time": async ({ tag, since, until }) =>
+    digest((await kestrel.read({ tags: [tag] }, { since: new Date(since), until: new Date(until) })).events),
+
+  async balances({ rule, tag, types }) {
+    const { balances } = await kestrel.balances(rule, { prefix: tag, types });
+    const names = crc32(balances.map((row) => row.tag + row.type).join(""));
+    return `${balances.length}/${names}/${balances.reduce((sum, row) => sum + Number(row.balance) * row.position!, 0)}`;
+  },
 
   async subscribe({ tag, count }) {
     const events: StoredEvent[] = [];

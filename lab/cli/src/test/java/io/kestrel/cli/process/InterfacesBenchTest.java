@@ -16,9 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** At a tiny scale, on real processes. What it measures is not judged here, only that it does. */
 @Tag("slow")
 class InterfacesBenchTest {
-    private static final List<String> OPERATIONS =
-            List.of("append", "decide", "read", "subscribe", "follow", "charge", "sum", "follow-up");
-    private static final List<String> NOT_IN_UMADB = List.of("charge", "sum", "follow-up");
+    private static final List<String> OPERATIONS = List.of(
+            "append", "decide", "read", "subscribe", "follow", "charge", "sum", "follow-up", "by-time", "balances");
+    private static final List<String> NOT_IN_UMADB = List.of("charge", "sum", "follow-up", "by-time", "balances");
     private static final List<String> INTERFACES = List.of("Java", "Python", "TypeScript", "HTTP", "UmaDB");
     private static final List<String> COMMANDS = List.of("export", "import", "backup", "restore");
 

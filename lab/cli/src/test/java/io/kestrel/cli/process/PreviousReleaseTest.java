@@ -1,6 +1,7 @@
 package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.common.ExitCode;
 import io.kestrel.cli.local.ClusterOptions;
@@ -8,21 +9,44 @@ import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
+import io.kestrel.client.Balances;
+import io.kestrel.client.KestrelClient;
 import io.kestrel.consensus.peer.Versions;
 import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceQuery;
+import io.kestrel.model.Consistency;
+import io.kestrel.model.Event;
+import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Limit;
+import io.kestrel.model.Newest;
+import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Read;
+import io.kestrel.model.Rule;
+import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TagBalance;
+import io.kestrel.model.UnavailableException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -124,6 +148,79 @@ class PreviousReleaseTest extends ArchiveFixture {
         assertThat(at(first).settle(sale("A2", "cy"))).isInstanceOf(AppendResult.Conflict.class);
         committed(at(first).settle(sale("A3", "cy")));
         assertThat(first.awaitReady().details().get("entryFormat")).hasToString("5");
+    }
+
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void itRefusesTheReadsThatItLacksAndThisBuildAnswersThemFromItsFiles() throws IOException {
+        found(
+                options(1).customise(spec -> spec.plusArguments("--index-memory-mib", "8")),
+                PreviousRelease.findOrBuild()::runs);
+        LocalNode node = cluster.node("n1");
+        KestrelClient client = client();
+        var random = new Random(1);
+        Map<String, TagBalance> cards = new TreeMap<>();
+        for (int append = 0; append < 20; append++) {
+            List<Event> events = Stream.generate(() -> "card:" + random.nextInt(1 + random.nextInt(30_000)))
+                    .map(card -> Event.of(random.nextBoolean() ? "Loaded" : "Charged", card)
+                            .withAmount(card, random.nextInt(3)))
+                    .limit(5000)
+                    .toList();
+            long position = committed(client.append(Append.of(events))).first().value();
+            for (Event event : events) {
+                String card = event.tags().getFirst();
+                long change =
+                        event.amounts().getOrDefault(card, 0L) * (event.type().equals("Loaded") ? 1 : -1);
+                var row = new TagBalance(
+                        card, BigInteger.valueOf(change), new Newest(Position.of(position++), event.type()));
+                cards.merge(
+                        card,
+                        row,
+                        (was, now) -> new TagBalance(card, was.balance().add(now.balance()), now.newest()));
+            }
+        }
+        client.admin()
+                .setRule(Rule.onPrefix("cards", "card:", Limit.UNBOUNDED, "Loaded")
+                        .less("Charged")
+                        .summing());
+        Instant end = client.read(Read.of(Selection.latest(Query.ALL)))
+                .first()
+                .events()
+                .getFirst()
+                .timestamp();
+        Query card = Query.tagged("card:0");
+
+        List<ThrowingCallable> timed = List.of(
+                () -> client.read(Read.of(Selection.count(card).since(end)).with(Consistency.ANY)),
+                () -> client.read(Read.of(Selection.events(card).until(Instant.EPOCH))),
+                () -> client.scan(Selection.events(card).since(end), Consistency.FRESH),
+                () -> client.subscribeSince(card, end).next());
+        timed.forEach(call -> assertThatThrownBy(call)
+                .isInstanceOf(InvalidRequestException.class)
+                .hasMessageContaining("is no field"));
+        for (String path : List.of("/v1/read", "/v1/count", "/v1/sum"))
+            assertThat(node.http()
+                            .send("POST", path, "{\"since\":\"" + end + "\"}")
+                            .code())
+                    .isEqualTo(400);
+        assertThat(node.http().send("GET", "/v1/subscribe?since=" + end, "").code())
+                .isEqualTo(400);
+        assertThatThrownBy(() -> client.withTimeout(BRIEFLY).balances(BalanceQuery.of("cards", "")))
+                .isInstanceOf(UnavailableException.class);
+
+        relaunch(node, UnaryOperator.identity());
+        node.awaitReady();
+        try (Balances balances = client.balances(BalanceQuery.of("cards", ""))) {
+            assertThat(StreamSupport.stream(balances.spliterator(), false).toList())
+                    .isEqualTo(cards.values().stream()
+                            .filter(row -> row.balance().signum() != 0)
+                            .toList());
+        }
+        assertThat(client.read(Read.of(Selection.count(Query.ALL).since(end)))
+                        .first()
+                        .count())
+                .isEqualTo(5000);
+        assertThat(node.output()).doesNotContain("Rebuilding the index");
     }
 
     private void found(ClusterOptions options, UnaryOperator<NodeSpec> release) {

@@ -248,6 +248,14 @@ public final class HttpBodies {
                 "query", query(selection.query()), "after", selection.after().value()));
         if (!selection.before().equals(Position.END))
             json.put("before", selection.before().value());
+        if (selection.times().hasStart())
+            json.put(
+                    "since",
+                    Instant.ofEpochMilli(selection.times().sinceMillis()).toString());
+        if (selection.times().hasEnd())
+            json.put(
+                    "until",
+                    Instant.ofEpochMilli(selection.times().untilMillis()).toString());
         if (selection.limit() != Selection.NO_LIMIT) json.put("limit", selection.limit());
         if (selection.mode() != Selection.Mode.FORWARDS)
             json.put(selection.mode().name().toLowerCase(Locale.ROOT), true);

@@ -1,8 +1,11 @@
 package io.kestrel.lab.bench.interfaces;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Event;
+import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TagBalance;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +24,16 @@ interface Caller extends AutoCloseable {
     /** Likewise. */
     default BigInteger sum(String tag) {
         throw new UnsupportedOperationException("this interface has no amounts");
+    }
+
+    /** Likewise. */
+    default List<StoredEvent> read(Selection selection) {
+        throw new UnsupportedOperationException("this interface reads only by tag");
+    }
+
+    /** Likewise. */
+    default List<TagBalance> balances(BalanceQuery query) {
+        throw new UnsupportedOperationException("this interface has no rules");
     }
 
     /** Reads the call's facts, appends on the condition that they still hold, and starts again after a conflict. */

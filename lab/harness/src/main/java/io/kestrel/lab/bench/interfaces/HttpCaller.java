@@ -6,15 +6,19 @@ import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.http.HttpBodies;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Keys;
+import io.kestrel.model.Newest;
+import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.ReadResult;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TagBalance;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -28,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -85,9 +90,30 @@ final class HttpCaller implements Caller {
 
     @Override
     public List<StoredEvent> read(String tag) {
-        return read(Read.of(Selection.events(Query.tagged(tag))), deadline())
-                .first()
-                .events();
+        return read(Selection.events(Query.tagged(tag)));
+    }
+
+    @Override
+    public List<StoredEvent> read(Selection selection) {
+        return read(Read.of(selection), deadline()).first().events();
+    }
+
+    @Override
+    public List<TagBalance> balances(BalanceQuery query) {
+        JsonNode answer = post(
+                "/v1/balances",
+                Map.of("rule", query.rule(), "prefix", query.prefix(), "types", query.types()),
+                deadline());
+        if (answer.has("error")) throw new ClusterException(answer.toString());
+        return answer.required("balances")
+                .valueStream()
+                .map(row -> new TagBalance(
+                        row.required("tag").asText(),
+                        row.required("balance").bigIntegerValue(),
+                        new Newest(
+                                Position.of(row.required("position").asLong()),
+                                row.required("type").asText())))
+                .toList();
     }
 
     @Override

@@ -51,14 +51,26 @@ final class Inputs {
             while (stored.size() < length) {
                 List<Event> events =
                         events(Math.min(size.meanHistoryEvents / 20 + 10, length - stored.size()), "Noted", tag);
-                AppendResult answer = client.append(Append.of(events));
-                if (!(answer instanceof AppendResult.Committed committed))
-                    throw new ClusterException("The events to read could not be stored: " + answer);
-                ledger.acknowledged(committed, events);
-                stored.addAll(Digest.placed(events, committed.last().value()));
+                stored.addAll(store(events, client, ledger));
             }
             histories.add(new History(tag, length, Digest.of(stored), Digest.ofData(Digest.withoutPositions(stored))));
         }
+    }
+
+    static List<StoredEvent> store(List<Event> events, KestrelClient client, Ledger ledger) {
+        AppendResult answer = client.append(Append.of(events));
+        if (!(answer instanceof AppendResult.Committed committed))
+            throw new ClusterException("The events to read could not be stored: " + answer);
+        ledger.acknowledged(committed, events);
+        return Digest.placed(events, committed.last().value());
+    }
+
+    int seatsOfAMap() {
+        return scaled(size == Size.LARGE ? 60_000 : 100);
+    }
+
+    <T> T oneOf(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
     }
 
     /** A few are far more wanted than the rest. */

@@ -34,12 +34,14 @@ public final class InterfacesScenario implements Scenario {
     }
 
     private static List<Operation<?>> operations(Inputs inputs, Ledger ledger, KestrelClient observer) {
+        inputs.storeHistories(observer, ledger);
         var sums = new Summing(inputs, ledger);
         return List.of(
                 new Appending(inputs, ledger),
                 new Deciding(inputs, ledger, observer),
                 new Fetching(inputs, ledger, false),
                 new Fetching(inputs, ledger, true),
+                new Ranging(inputs, ledger, observer),
                 new Following(inputs, ledger),
                 new Charging(inputs, ledger, sums),
                 sums,
@@ -73,15 +75,21 @@ public final class InterfacesScenario implements Scenario {
         List<Cell> cells = new ArrayList<>();
         for (Size size : Size.values()) {
             try (TestBed bed = TestBed.open(run, size.label() + " inputs")) {
-                cells.addAll(measureCalls(run, bed, new Inputs(size, options.seed(), options.scale())));
+                var inputs = new Inputs(size, options.seed(), options.scale());
+                cells.addAll(measureCalls(run, bed, inputs, observer -> operations(inputs, bed.ledger(), observer)));
                 if (!run.report().audited(bed.audit(Rules.STANDARD)).auditPassed()) return;
                 cells.addAll(new Copying(run, bed, size).measure());
+                // Last, so that its rule and its many small events are in no other figure.
+                cells.addAll(measureCalls(
+                        run, bed, inputs, observer -> List.of(new Mapping(inputs, bed.ledger(), observer))));
+                if (!run.report().audited(bed.audit(Rules.STANDARD)).auditPassed()) return;
             }
         }
         Comparison.report(cells, run.report());
     }
 
-    private static List<Cell> measureCalls(Run run, TestBed bed, Inputs inputs) {
+    private static List<Cell> measureCalls(
+            Run run, TestBed bed, Inputs inputs, Function<KestrelClient, List<Operation<?>>> operations) {
         Map<String, Driver> drivers = new LinkedHashMap<>();
         Map<String, String> missing = new LinkedHashMap<>();
         try (KestrelClient observer = bed.newClient(Call.TIMEOUT)) {
@@ -92,9 +100,8 @@ public final class InterfacesScenario implements Scenario {
                     missing.put(name, "It could not be started: " + e.getMessage());
                 }
             });
-            inputs.storeHistories(observer, bed.ledger());
             List<Cell> cells = new ArrayList<>();
-            for (Operation<?> operation : operations(inputs, bed.ledger(), observer)) {
+            for (Operation<?> operation : operations.apply(observer)) {
                 String group = operation.name() + " " + inputs.size().label();
                 List<Trial<?>> trials = new ArrayList<>();
                 drivers.forEach((name, driver) -> {

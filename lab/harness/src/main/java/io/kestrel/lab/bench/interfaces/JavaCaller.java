@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.interfaces;
 
 import io.kestrel.cli.common.ClusterException;
+import io.kestrel.client.Balances;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
 import io.kestrel.client.decision.Decision;
@@ -9,6 +10,7 @@ import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Position;
@@ -16,8 +18,10 @@ import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Selection;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TagBalance;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -62,7 +66,21 @@ record JavaCaller(KestrelClient client) implements Caller {
 
     @Override
     public List<StoredEvent> read(String tag) {
-        return client.read(Read.of(Selection.events(Query.tagged(tag)))).first().events();
+        return read(Selection.events(Query.tagged(tag)));
+    }
+
+    @Override
+    public List<StoredEvent> read(Selection selection) {
+        return client.read(Read.of(selection)).first().events();
+    }
+
+    @Override
+    public List<TagBalance> balances(BalanceQuery query) {
+        try (Balances balances = client.balances(query)) {
+            List<TagBalance> rows = new ArrayList<>();
+            balances.forEach(rows::add);
+            return rows;
+        }
     }
 
     @Override
