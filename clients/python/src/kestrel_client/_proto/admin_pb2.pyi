@@ -190,6 +190,12 @@ class RemoveVoterRequest(_message.Message):
     id: str
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
+class DeclareEmptiedRequest(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
 class TransferLeaderRequest(_message.Message):
     __slots__ = ("id",)
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -249,14 +255,16 @@ class BatchPage(_message.Message):
     def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., head_hash: _Optional[str] = ..., lineage: _Optional[bytes] = ...) -> None: ...
 
 class RuleChange(_message.Message):
-    __slots__ = ("set", "remove", "key")
+    __slots__ = ("set", "remove", "key", "force")
     SET_FIELD_NUMBER: _ClassVar[int]
     REMOVE_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
     set: _store_pb2.Rule
     remove: str
     key: str
-    def __init__(self, set: _Optional[_Union[_store_pb2.Rule, _Mapping]] = ..., remove: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
+    force: bool
+    def __init__(self, set: _Optional[_Union[_store_pb2.Rule, _Mapping]] = ..., remove: _Optional[str] = ..., key: _Optional[str] = ..., force: bool = ...) -> None: ...
 
 class RuleChanged(_message.Message):
     __slots__ = ("position",)
@@ -273,7 +281,7 @@ class CheckRuleRequest(_message.Message):
     def __init__(self, rule: _Optional[_Union[_store_pb2.Rule, _Mapping]] = ..., after: _Optional[str] = ...) -> None: ...
 
 class RuleViolations(_message.Message):
-    __slots__ = ("head", "violations", "checked", "resume_after")
+    __slots__ = ("head", "violations", "checked", "resume_after", "follow_ups")
     class Violation(_message.Message):
         __slots__ = ("tag", "balance", "missing_amounts", "missing_at")
         TAG_FIELD_NUMBER: _ClassVar[int]
@@ -285,15 +293,109 @@ class RuleViolations(_message.Message):
         missing_amounts: int
         missing_at: _containers.RepeatedScalarFieldContainer[int]
         def __init__(self, tag: _Optional[str] = ..., balance: _Optional[int] = ..., missing_amounts: _Optional[int] = ..., missing_at: _Optional[_Iterable[int]] = ...) -> None: ...
+    class AtRisk(_message.Message):
+        __slots__ = ("position", "reason")
+        POSITION_FIELD_NUMBER: _ClassVar[int]
+        REASON_FIELD_NUMBER: _ClassVar[int]
+        position: int
+        reason: str
+        def __init__(self, position: _Optional[int] = ..., reason: _Optional[str] = ...) -> None: ...
     HEAD_FIELD_NUMBER: _ClassVar[int]
     VIOLATIONS_FIELD_NUMBER: _ClassVar[int]
     CHECKED_FIELD_NUMBER: _ClassVar[int]
     RESUME_AFTER_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_UPS_FIELD_NUMBER: _ClassVar[int]
     head: int
     violations: _containers.RepeatedCompositeFieldContainer[RuleViolations.Violation]
     checked: int
     resume_after: str
-    def __init__(self, head: _Optional[int] = ..., violations: _Optional[_Iterable[_Union[RuleViolations.Violation, _Mapping]]] = ..., checked: _Optional[int] = ..., resume_after: _Optional[str] = ...) -> None: ...
+    follow_ups: _containers.RepeatedCompositeFieldContainer[RuleViolations.AtRisk]
+    def __init__(self, head: _Optional[int] = ..., violations: _Optional[_Iterable[_Union[RuleViolations.Violation, _Mapping]]] = ..., checked: _Optional[int] = ..., resume_after: _Optional[str] = ..., follow_ups: _Optional[_Iterable[_Union[RuleViolations.AtRisk, _Mapping]]] = ...) -> None: ...
+
+class ListDeclinedFollowUpsRequest(_message.Message):
+    __slots__ = ("after",)
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    def __init__(self, after: _Optional[int] = ...) -> None: ...
+
+class DeclinedFollowUps(_message.Message):
+    __slots__ = ("follow_ups", "unsettled", "unlisted")
+    class Entry(_message.Message):
+        __slots__ = ("position", "due_millis", "reason", "types", "tags")
+        POSITION_FIELD_NUMBER: _ClassVar[int]
+        DUE_MILLIS_FIELD_NUMBER: _ClassVar[int]
+        REASON_FIELD_NUMBER: _ClassVar[int]
+        TYPES_FIELD_NUMBER: _ClassVar[int]
+        TAGS_FIELD_NUMBER: _ClassVar[int]
+        position: int
+        due_millis: int
+        reason: str
+        types: _containers.RepeatedScalarFieldContainer[str]
+        tags: _containers.RepeatedScalarFieldContainer[str]
+        def __init__(self, position: _Optional[int] = ..., due_millis: _Optional[int] = ..., reason: _Optional[str] = ..., types: _Optional[_Iterable[str]] = ..., tags: _Optional[_Iterable[str]] = ...) -> None: ...
+    FOLLOW_UPS_FIELD_NUMBER: _ClassVar[int]
+    UNSETTLED_FIELD_NUMBER: _ClassVar[int]
+    UNLISTED_FIELD_NUMBER: _ClassVar[int]
+    follow_ups: _containers.RepeatedCompositeFieldContainer[DeclinedFollowUps.Entry]
+    unsettled: int
+    unlisted: int
+    def __init__(self, follow_ups: _Optional[_Iterable[_Union[DeclinedFollowUps.Entry, _Mapping]]] = ..., unsettled: _Optional[int] = ..., unlisted: _Optional[int] = ...) -> None: ...
+
+class RetryFollowUpRequest(_message.Message):
+    __slots__ = ("position", "force")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    force: bool
+    def __init__(self, position: _Optional[int] = ..., force: bool = ...) -> None: ...
+
+class DismissFollowUpRequest(_message.Message):
+    __slots__ = ("position",)
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    def __init__(self, position: _Optional[int] = ...) -> None: ...
+
+class Settlement(_message.Message):
+    __slots__ = ("outcome", "duplicate", "explanation", "later")
+    class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        UNSPECIFIED: _ClassVar[Settlement.Outcome]
+        COMMITTED: _ClassVar[Settlement.Outcome]
+        DROPPED: _ClassVar[Settlement.Outcome]
+        DISMISSED: _ClassVar[Settlement.Outcome]
+        DECLINED: _ClassVar[Settlement.Outcome]
+        OVERTAKEN: _ClassVar[Settlement.Outcome]
+    UNSPECIFIED: Settlement.Outcome
+    COMMITTED: Settlement.Outcome
+    DROPPED: Settlement.Outcome
+    DISMISSED: Settlement.Outcome
+    DECLINED: Settlement.Outcome
+    OVERTAKEN: Settlement.Outcome
+    class LaterEvent(_message.Message):
+        __slots__ = ("position", "type")
+        POSITION_FIELD_NUMBER: _ClassVar[int]
+        TYPE_FIELD_NUMBER: _ClassVar[int]
+        position: int
+        type: str
+        def __init__(self, position: _Optional[int] = ..., type: _Optional[str] = ...) -> None: ...
+    class LaterEvents(_message.Message):
+        __slots__ = ("tag", "count", "latest")
+        TAG_FIELD_NUMBER: _ClassVar[int]
+        COUNT_FIELD_NUMBER: _ClassVar[int]
+        LATEST_FIELD_NUMBER: _ClassVar[int]
+        tag: str
+        count: int
+        latest: _containers.RepeatedCompositeFieldContainer[Settlement.LaterEvent]
+        def __init__(self, tag: _Optional[str] = ..., count: _Optional[int] = ..., latest: _Optional[_Iterable[_Union[Settlement.LaterEvent, _Mapping]]] = ...) -> None: ...
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    EXPLANATION_FIELD_NUMBER: _ClassVar[int]
+    LATER_FIELD_NUMBER: _ClassVar[int]
+    outcome: Settlement.Outcome
+    duplicate: bool
+    explanation: str
+    later: _containers.RepeatedCompositeFieldContainer[Settlement.LaterEvents]
+    def __init__(self, outcome: _Optional[_Union[Settlement.Outcome, str]] = ..., duplicate: bool = ..., explanation: _Optional[str] = ..., later: _Optional[_Iterable[_Union[Settlement.LaterEvents, _Mapping]]] = ...) -> None: ...
 
 class Done(_message.Message):
     __slots__ = ()

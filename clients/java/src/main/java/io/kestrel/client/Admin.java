@@ -107,6 +107,13 @@ public final class Admin {
                 AdminWire.RemoveVoterRequest.newBuilder().setId(id).build());
     }
 
+    /** Your word that this former voter's disk has been emptied or destroyed. Among five voters, the next swap waits for it. */
+    public void declareEmptied(String id) {
+        changeVoters(
+                AdminGrpc.getDeclareEmptiedMethod(),
+                AdminWire.DeclareEmptiedRequest.newBuilder().setId(id).build());
+    }
+
     /** Accepts a large step forward of the voters' clocks. Timestamps and deadlines then follow it. */
     public void confirmClock() {
         ask(AdminGrpc.getConfirmClockMethod(), AdminWire.ConfirmClockRequest.getDefaultInstance());

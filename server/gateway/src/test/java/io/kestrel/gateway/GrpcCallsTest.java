@@ -222,10 +222,12 @@ class GrpcCallsTest extends GatewayTest {
                 .setId("n5")
                 .setPeerAddress("h:5")
                 .build());
+        admin.declareEmptied(
+                AdminWire.DeclareEmptiedRequest.newBuilder().setId("n2").build());
         admin.transferLeader(AdminWire.TransferLeaderRequest.getDefaultInstance());
         admin.vouch(AdminWire.VouchRequest.getDefaultInstance());
         assertThat(store.adminSteps)
-                .containsExactly("found", "add n4 h:4", "replace n2 n5 h:5", "transfer null", "vouch");
+                .containsExactly("found", "add n4 h:4", "replace n2 n5 h:5", "emptied n2", "transfer null", "vouch");
         assertThatThrownBy(() -> admin.removeVoter(
                         AdminWire.RemoveVoterRequest.newBuilder().setId("n1").build()))
                 .hasMessage("FAILED_PRECONDITION: n1 is the last voter");

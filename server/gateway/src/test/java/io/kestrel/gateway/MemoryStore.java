@@ -397,6 +397,11 @@ public final class MemoryStore implements EventStore, Administration {
     }
 
     @Override
+    public CompletableFuture<Void> declareEmptied(String id) {
+        return step("emptied " + id);
+    }
+
+    @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
         return step("transfer " + id);
     }

@@ -48,6 +48,11 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     }
 
     @Override
+    public CompletableFuture<Void> declareEmptied(String id) {
+        return consensus().declareEmptied(id);
+    }
+
+    @Override
     public CompletableFuture<Void> transferLeadership(@Nullable String id) {
         return consensus().transferLeadership(id);
     }

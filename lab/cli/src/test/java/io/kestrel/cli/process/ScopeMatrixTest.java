@@ -150,6 +150,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Admin/AddVoter | closed |
             kestrel.v1.Admin/ReplaceVoter | closed |
             kestrel.v1.Admin/RemoveVoter | closed |
+            kestrel.v1.Admin/DeclareEmptied | closed |
             kestrel.v1.Admin/TransferLeader | closed |
             kestrel.v1.Admin/ConfirmClock | closed |
             kestrel.v1.Admin/Vouch | closed |
@@ -217,6 +218,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             POST /v1/admin/add-voter | closed |
             POST /v1/admin/replace-voter | closed |
             POST /v1/admin/remove-voter | closed |
+            POST /v1/admin/declare-emptied | closed |
             POST /v1/admin/transfer-leader | closed |
             POST /v1/admin/confirm-clock | closed |
             POST /v1/admin/vouch | closed |

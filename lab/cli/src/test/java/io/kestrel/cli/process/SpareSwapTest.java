@@ -93,4 +93,48 @@ class SpareSwapTest extends RealProcessTest {
         buyers.awaitMoreSales();
         audit(buyers);
     }
+
+    @Test
+    void amongFiveTheLeaderMakesOneSwapAndTheNextOnceTheDiskIsDeclaredEmptied() {
+        startWithSpares(5, 2, 0, false);
+        // Only now, so that a node which is slow to start is not taken for dead.
+        cluster.stopAll();
+        List<LocalNode> dead = List.of(cluster.node("n4"), cluster.node("n5"));
+        cluster.nodes()
+                .forEach(node -> node.reconfigure(spec -> spec.withArguments(List.of("--replace-after-seconds", "2"))));
+        List<LocalNode> living = List.of(cluster.node("n1"), cluster.node("n2"), cluster.node("n3"));
+        living.forEach(LocalNode::start);
+        cluster.awaitReady();
+        Buyers buyers = startBuyers();
+        LocalNode first = cluster.node("s6");
+        first.start();
+        await("a swap", () -> votersBy(first).size() == 5 && votersBy(first).contains("s6"));
+        LocalNode replaced = dead.stream()
+                .filter(node -> !votersBy(first).contains(node.id()))
+                .findAny()
+                .orElseThrow();
+
+        LocalNode second = cluster.node("s7");
+        second.start();
+        String remedy = "kestrel member declare-emptied " + replaced.id();
+        await("the warning", () -> kestrel("status").out().contains(remedy));
+        second.awaitReady();
+        buyers.awaitMoreSales();
+        await("the metrics", () -> first.http().metric("kestrel_spares_ready").orElse(0) == 1);
+        assertThat(first.http().metric("kestrel_undeclared_disks")).hasValue(1);
+
+        replaced.start();
+        replaced.await(
+                "told that it has left",
+                status -> String.valueOf(status.waitingFor()).contains("not a voter"));
+        replaced.kill();
+        replaced.wipe();
+        assertThat(kestrel("member", "declare-emptied", "n1").err()).contains("still a voter");
+        await(
+                "the word to be taken",
+                () -> kestrel("member", "declare-emptied", replaced.id()).exitCode() == 0);
+
+        await("the second swap", () -> votersBy(second).equals(List.of("n1", "n2", "n3", "s6", "s7")));
+        audit(buyers);
+    }
 }

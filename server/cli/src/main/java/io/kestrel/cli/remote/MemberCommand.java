@@ -94,6 +94,20 @@ public final class MemberCommand {
         done(output, newId + " has replaced " + oldId + ", which can be stopped.");
     }
 
+    @Command(
+            name = "declare-emptied",
+            sortOptions = false,
+            description = {
+                "Give your word that a former voter's disk has been emptied or destroyed.",
+                "Among five voters such a disk counts as an old one, so the leader swaps in no spare until then. "
+                        + "Declaring a disk that may run again can lose acknowledged events."
+            })
+    void declareEmptied(
+            @Parameters(paramLabel = "ID") String id, @Mixin ConnectOptions connection, @Mixin Output output) {
+        new AdminCall(connection, output).keepAsking("noting that", admin -> admin.declareEmptied(id));
+        done(output, "The disk of " + id + " no longer counts as an old one.");
+    }
+
     @Command(name = "transfer-leader", sortOptions = false, description = "Hand leadership to another voter.")
     void transferLeader(
             @Parameters(paramLabel = "ID", arity = "0..1", description = "Default: the one that is furthest along.")

@@ -165,8 +165,15 @@ final class Requests {
 
     private void operations() {
         for (String step : List.of(
-                "Init", "AddVoter", "ReplaceVoter", "RemoveVoter", "TransferLeader", "ConfirmClock", "Vouch", "Verify"))
-            least(ADMIN + step, Kept.WAITING);
+                "Init",
+                "AddVoter",
+                "ReplaceVoter",
+                "RemoveVoter",
+                "DeclareEmptied",
+                "TransferLeader",
+                "ConfirmClock",
+                "Vouch",
+                "Verify")) least(ADMIN + step, Kept.WAITING);
         for (String step : List.of("init", "transfer-leader", "vouch", "confirm-clock"))
             http("POST", "/v1/admin/" + step, "", Kept.WAITING, "");
         http("POST", "/v1/admin/add-voter", "", Kept.WAITING, "{\"id\":\"n2\",\"peer\":\"127.0.0.1:1\"}");
@@ -177,6 +184,7 @@ final class Requests {
                 Kept.WAITING,
                 "{\"replaced\":\"n1\",\"id\":\"n2\",\"peer\":\"127.0.0.1:1\"}");
         http("POST", "/v1/admin/remove-voter", "", Kept.WAITING, "{\"id\":\"n2\"}");
+        http("POST", "/v1/admin/declare-emptied", "", Kept.WAITING, "{\"id\":\"n2\"}");
         http("GET", "/v1/cluster", "", Kept.WAITING, "");
         http("GET", "/v1/top", "", Kept.WAITING, "");
         least(ADMIN + "Top", Kept.WAITING);

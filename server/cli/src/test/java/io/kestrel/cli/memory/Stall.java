@@ -41,6 +41,7 @@ final class Stall implements InstantSource {
             "addVoter",
             "replaceVoter",
             "removeVoter",
+            "declareEmptied",
             "transferLeadership",
             "vouch",
             "verify",

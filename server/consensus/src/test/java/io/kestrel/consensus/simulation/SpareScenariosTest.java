@@ -182,7 +182,7 @@ class SpareScenariosTest {
         assertThat(second.runsAsReplica).isTrue();
     }
 
-    private enum Blow {
+    enum Blow {
         LEADER_IS_KILLED((cluster, _) -> cluster.leader().kill()),
         LEADER_IS_CUT_OFF((cluster, _) -> cluster.network.isolate(cluster.leader())),
         THE_OTHER_FOLLOWER_IS_KILLED((cluster, spare) -> cluster.followers().stream()

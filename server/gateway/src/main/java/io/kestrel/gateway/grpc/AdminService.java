@@ -47,6 +47,7 @@ final class AdminService {
                         AdminGrpc.getTransferLeaderMethod(),
                         (request, _) ->
                                 done(admin.transferLeadership(request.getId().isEmpty() ? null : request.getId())))
+                .unary(AdminGrpc.getDeclareEmptiedMethod(), (request, _) -> done(admin.declareEmptied(request.getId())))
                 .unary(AdminGrpc.getConfirmClockMethod(), (_, _) -> done(admin.confirmClock()))
                 .unary(
                         AdminGrpc.getVouchMethod(),

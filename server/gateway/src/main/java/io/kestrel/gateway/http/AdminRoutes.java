@@ -59,6 +59,7 @@ final class AdminRoutes {
                         "id",
                         "peer"),
                 step("remove-voter", given -> admin.removeVoter(required(given, "id")), "id"),
+                step("declare-emptied", given -> admin.declareEmptied(required(given, "id")), "id"),
                 step("transfer-leader", given -> admin.transferLeadership(given.get("id")), "id"),
                 step("confirm-clock", _ -> admin.confirmClock()),
                 Route.post("/v1/admin/vouch", (request, _, response) -> done(admin.vouch(vouch(request)), response)));

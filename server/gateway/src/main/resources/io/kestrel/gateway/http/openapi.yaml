@@ -667,7 +667,7 @@ paths:
   /v1/admin/replace-voter:
     post:
       operationId: replaceVoter
-      summary: Swap a voter for a new one in one change, once that has caught up
+      summary: Swap a voter for a new one or a spare in one change, once that has caught up
       requestBody:
         required: true
         content:
@@ -683,6 +683,17 @@ paths:
     post:
       operationId: removeVoter
       summary: Remove a voter
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+      responses:
+        "200": {description: Done.}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/admin/declare-emptied:
+    post:
+      operationId: declareEmptied
+      summary: Give your word that a former voter's disk has been emptied or destroyed
+      description: Among five voters, the leader swaps in no spare by itself until it has that word for each.
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}

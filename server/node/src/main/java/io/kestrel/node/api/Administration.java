@@ -42,6 +42,9 @@ public interface Administration {
 
     CompletableFuture<Void> removeVoter(String id);
 
+    /** The operator's word that the disk of this former voter has been emptied or destroyed. */
+    CompletableFuture<Void> declareEmptied(String id);
+
     /** Hands leadership to {@code id}, or to the best-placed voter if it is null. */
     CompletableFuture<Void> transferLeadership(@Nullable String id);
 
