@@ -27,6 +27,16 @@ voters:
   nodeSelector: {}
   tolerations: []
 
+# Further pods of the voters' set, with the same settings. One takes the place of a voter that stays silent.
+spares:
+  # Default: 1 beside five voters, and otherwise 0. Each needs a machine of its own.
+  count: null
+  # 0 leaves every swap to `kestrel member replace`.
+  replaceAfterSeconds: 300
+  # A pod whose voter was replaced comes back as a spare, under an id that no node has had. Delete its claim too.
+  # For example: {tickets-voter-2: tickets-voter-2b}
+  newIds: {}
+
 replicas:
   count: 0
   # Such as 7d or 100GB. Gains a small disk. Off because older events are then read from the archive or a parent, more

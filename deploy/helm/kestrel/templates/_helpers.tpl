@@ -12,6 +12,37 @@ app.kubernetes.io/component: {{ . }}
 {{- end }}
 {{- end }}
 
+{{/* How many pods of the voters' set start as spares. The scheduler spreads them and the voters as one group. */}}
+{{- define "kestrel.spares" -}}
+{{- $voters := int .Values.voters.count }}
+{{- $count := int (kindIs "invalid" .Values.spares.count | ternary (eq $voters 5 | ternary 1 0) .Values.spares.count) }}
+{{- if and $count (eq $voters 1) }}
+  {{- fail "A cluster of one keeps its voter. Leave out spares.count." }}
+{{- end }}
+{{- if and $count .Values.zones (gt (add $voters $count) (mul .Values.zones (div $voters 2))) }}
+  {{- fail "With so many spares, most voters could land in one zone. Lower spares.count, or use more voters or zones." }}
+{{- end }}
+{{- $count }}
+{{- end }}
+
+{{/* Shell commands that set a pod's id, and whether it is a spare. */}}
+{{- define "kestrel.identity" -}}
+id=$POD_NAME spare=
+{{- if eq .role "voter" }}
+case $POD_NAME in
+{{- range $pod, $id := .Values.spares.newIds }}
+  {{- if not (hasPrefix (printf "%s-voter-" $.Release.Name) $pod) }}
+    {{- fail (printf "spares.newIds names %s, which is no pod of this release." $pod) }}
+  {{- end }}
+  {{ $pod }}) id={{ $id }} spare=--spare ;;
+{{- end }}
+{{- range until (int (include "kestrel.spares" .)) }}
+  {{ $.Release.Name }}-voter-{{ add $.Values.voters.count . }}) spare=--spare ;;
+{{- end }}
+esac
+{{- end }}
+{{- end }}
+
 {{/* The options of `kestrel node`. It takes the chart's context, with `role`. */}}
 {{- define "kestrel.args" -}}
 {{- $domain := include "kestrel.domain" . }}
@@ -22,7 +53,6 @@ app.kubernetes.io/component: {{ . }}
   {{- $address := printf "%s.%s:%d" $id $domain $peerPort }}
   {{- $voters = append $voters (eq $.role "voter" | ternary (printf "%s=%s" $id $address) $address) }}
 {{- end -}}
-- --id=$(POD_NAME)
 - --cluster={{ .Values.cluster | default .Release.Name }}
 {{- /* A folder within the volume, whose root belongs to root and holds lost+found. */}}
 - --data=/var/lib/kestrel/data
@@ -33,6 +63,7 @@ app.kubernetes.io/component: {{ . }}
 {{- if eq .role "voter" }}
 - --voters={{ join "," $voters }}
 - --seal-dir=/run/kestrel/$(POD_NAME)
+- --replace-after-seconds={{ int .Values.spares.replaceAfterSeconds }}
 {{- with .Values.leaderZone }}
 - --leader-zone={{ . }}
 {{- end }}

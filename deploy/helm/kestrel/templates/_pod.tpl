@@ -59,7 +59,13 @@ containers:
     command: [sleep, infinity]
     {{- else }}
     {{- /* ZONE is empty where pods do not get their machine's labels. */}}
-    command: [sh, -c, 'exec kestrel node ${ZONE:+"--zone=$ZONE"} "$@"', kestrel]
+    command:
+      - sh
+      - -c
+      - |
+        {{- include "kestrel.identity" . | nindent 8 }}
+        exec kestrel node --id="$id" $spare ${ZONE:+"--zone=$ZONE"} "$@"
+      - kestrel
     args:
       {{- include "kestrel.args" . | nindent 6 }}
       {{- range .group.extraArgs }}

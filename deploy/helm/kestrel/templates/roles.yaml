@@ -9,7 +9,7 @@ metadata:
   name: {{ .Release.Name }}-{{ $role }}
   labels: {{- include "kestrel.selector" . | nindent 4 }}
 spec:
-  replicas: {{ $group.count }}
+  replicas: {{ add $group.count (eq $role "voter" | ternary (include "kestrel.spares" .) 0) }}
   serviceName: {{ .Release.Name }}-nodes
   # No node is ready alone, so all start together. An update still takes one at a time.
   podManagementPolicy: Parallel

@@ -60,6 +60,10 @@ class HelmChartTest extends RealProcessTest {
                 "replicas.count=1,tls.replicasSecretName=tickets-tls | the voters' key",
                 "insecure=true | unused",
                 "voters.count=2 | count",
+                "voters.count=3,spares.count=1 | one zone",
+                "voters.count=1,spares.count=1 | keeps its voter",
+                "spares.newIds.other-voter-1=n6 | no pod",
+                "spares.newIds.tickets-voter-1=a b | newIds",
                 "voter.count=3 | voter",
                 "archive.url=/backups | url"
             })
@@ -82,6 +86,9 @@ class HelmChartTest extends RealProcessTest {
                         chart.spec("Service", "tickets-voters").path("selector")))
                 .containsOnly(voter.at("/metadata/labels"))
                 .doesNotContain(chart.spec("StatefulSet", "tickets-replica").at("/template/metadata/labels"));
+        assertThat(chart.spec("StatefulSet", "tickets-voter").path("replicas").asInt())
+                .as("five voters and a spare")
+                .isEqualTo(6);
         assertThat(budget.path("maxUnavailable").asInt()).isOne();
         assertThat(spread.path("minDomains").asInt()).isEqualTo(3);
         assertThat(spread.path("whenUnsatisfiable").asText()).isEqualTo("DoNotSchedule");

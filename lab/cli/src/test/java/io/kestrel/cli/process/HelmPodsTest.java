@@ -202,6 +202,34 @@ class HelmPodsTest extends RealProcessTest {
         assertThat(ask(updated, "/v1/count", "{}").body.path("count").asInt()).isOne();
     }
 
+    @Test
+    void aSpareTakesAVotersPlaceAndThatPodReturnsAsTheNextSpare() throws IOException {
+        String values = "image=kestrel:1,insecure=true,zones=0,voters.count=3,spares.count=1" + ports;
+        Chart chart = Chart.with(values + ",spares.replaceAfterSeconds=600");
+        List<Pod> pods = new ArrayList<>();
+        for (int i = 0; i < 4; i++) pods.add(kubelet.schedule(chart, VOTER, i, address(i), ""));
+        Pod first = pods.getFirst();
+        awaitAll("startupProbe");
+        first.exec(dir, "kestrel init && kestrel append SeatSold --tag seat:A1");
+        awaitAll("readinessProbe");
+
+        pods.get(2).delete();
+        String peer = "tickets-nodes.shop.svc.cluster.local:" + ports.substring(ports.lastIndexOf('=') + 1);
+        first.exec(dir, "kestrel member replace %1$s-2 %1$s-3 %1$s-3.%2$s".formatted(VOTER, peer));
+        Folders.delete(dir.resolve("pods/" + VOTER + "-2"));
+        Pod reborn =
+                kubelet.schedule(Chart.with(values + ",spares.newIds.tickets-voter-2=n5"), VOTER, 2, address(4), "");
+
+        awaitAll("readinessProbe");
+        assertThat(ask(reborn, "/v1/count", "{}").body.path("count").asInt()).isOne();
+        await("the next spare", () -> {
+            JsonNode spares = ask(first, "/v1/status", "").body.at("/details/spares");
+            return spares.at("/nodes/0/id").asText().equals("n5")
+                    && spares.at("/nodes/0/state").asText().equals("ready")
+                    && spares.path("replaceAfterSeconds").asInt() == 600;
+        });
+    }
+
     private void found(Pod voter) {
         awaitAll("startupProbe");
         awaitAll("livenessProbe");
