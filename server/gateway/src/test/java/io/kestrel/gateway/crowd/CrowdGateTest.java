@@ -22,6 +22,7 @@ import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,6 @@ class CrowdGateTest implements CrowdGate.Host {
     private static final long MILLI = 1_000_000;
     private static final String VIP = "promo:VIP";
     private static final Query USES = Query.typeAndTags("Sold", VIP);
-    private static final UnaryOperator<Append> WITHIN_LIMIT = append -> append.within(Limit.atMost(10, USES));
     private static final List<AppendResult> COMMITTED =
             List.of(new AppendResult.Committed(Position.of(1), Position.of(1), false));
 
@@ -59,7 +59,7 @@ class CrowdGateTest implements CrowdGate.Host {
 
     @Test
     void aCrowdOnALimitIsLetInAWindowAtATimeInItsOrder() {
-        crowd(10_000, WITHIN_LIMIT);
+        crowd(10_000, CrowdGateTest::withinLimit);
         assertThat(inFlight.size()).isBetween(FIRST_WINDOW, FIRST_WINDOW + UNTIL_FOUND);
 
         while (!inFlight.isEmpty()) {
@@ -73,7 +73,7 @@ class CrowdGateTest implements CrowdGate.Host {
 
     @Test
     void nobodyElseWaits() {
-        crowd(10_000, WITHIN_LIMIT);
+        crowd(10_000, CrowdGateTest::withinLimit);
 
         send(sale("promo:other"), caller());
 
@@ -110,7 +110,7 @@ class CrowdGateTest implements CrowdGate.Host {
     void aCrowdMayHaveAsManyInFlightAsAllOthers() {
         unanswered += 3_000;
 
-        crowd(10_000, WITHIN_LIMIT);
+        crowd(10_000, CrowdGateTest::withinLimit);
 
         assertThat(inFlight.size()).isBetween(3_000, 3_000 + 2 * UNTIL_FOUND);
     }
@@ -118,21 +118,21 @@ class CrowdGateTest implements CrowdGate.Host {
     @Test
     void aLastingDemandSoonWaitsNoMore() {
         for (int round = 0; round < 200; round++) {
-            crowd(2_000, WITHIN_LIMIT);
+            crowd(2_000, CrowdGateTest::withinLimit);
             pass(10);
             answerAll();
         }
         long heldSoFar = gate.held();
 
-        crowd(2_000, WITHIN_LIMIT);
+        crowd(2_000, CrowdGateTest::withinLimit);
 
         assertThat(gate.held()).isEqualTo(heldSoFar);
     }
 
     @Test
     void nobodyWaitsForOverASecondOrHalfOfItsTime() {
-        crowd(20_000, WITHIN_LIMIT);
-        send(WITHIN_LIMIT.apply(sale(VIP)), new Caller(calls, nowNanos + 100 * MILLI));
+        crowd(20_000, CrowdGateTest::withinLimit);
+        send(withinLimit(sale(VIP)), new Caller(calls, nowNanos + 100 * MILLI));
 
         pass(50);
         assertThat(reached).endsWith(20_000L);
@@ -143,8 +143,8 @@ class CrowdGateTest implements CrowdGate.Host {
 
     @Test
     void anAppendThatIsToFollowAWaitingOneWaitsBehindIt() {
-        crowd(2_000, WITHIN_LIMIT);
-        send(WITHIN_LIMIT.apply(sale(VIP)), ordered(CallOrder.of(7, List.of())));
+        crowd(2_000, CrowdGateTest::withinLimit);
+        send(withinLimit(sale(VIP)), ordered(CallOrder.of(7, List.of())));
         send(sale("promo:other"), ordered(CallOrder.of(8, List.of(7L))));
         send(sale("promo:other"), ordered(CallOrder.of(9, List.of(8L))));
 
@@ -156,9 +156,9 @@ class CrowdGateTest implements CrowdGate.Host {
     @Test
     void aWaitingAppendStaysChargedThoughItsCallerHasLeft() {
         var memory = new MemoryAccount(1 << 20, 0);
-        Charge charge = memory.newGroup(true).newShare().tryCharge(100_000);
-        crowd(2_000, WITHIN_LIMIT);
-        send(WITHIN_LIMIT.apply(sale(VIP)), caller().holding(charge));
+        Charge charge = Objects.requireNonNull(memory.newGroup(true).newShare().tryCharge(100_000));
+        crowd(2_000, CrowdGateTest::withinLimit);
+        send(withinLimit(sale(VIP)), caller().holding(charge));
 
         charge.release();
         assertThat(charge.bytes()).isEqualTo(100_000);
@@ -179,10 +179,10 @@ class CrowdGateTest implements CrowdGate.Host {
 
     @Test
     void aTagThatHasCooledDownIsForgotten() {
-        crowd(2_000, WITHIN_LIMIT);
+        crowd(2_000, CrowdGateTest::withinLimit);
         for (int round = 0; round < 60; round++) {
             answerAll();
-            crowd(1, WITHIN_LIMIT);
+            crowd(1, CrowdGateTest::withinLimit);
             pass(10);
         }
 
@@ -190,8 +190,8 @@ class CrowdGateTest implements CrowdGate.Host {
     }
 
     private void expectTheWaitingToBeRefusedAfter(Runnable change) {
-        crowd(2_000, WITHIN_LIMIT);
-        var last = send(WITHIN_LIMIT.apply(sale(VIP)), caller());
+        crowd(2_000, CrowdGateTest::withinLimit);
+        var last = send(withinLimit(sale(VIP)), caller());
         int sent = reached.size();
 
         change.run();
@@ -205,6 +205,10 @@ class CrowdGateTest implements CrowdGate.Host {
 
     private void crowd(int buyers, UnaryOperator<Append> guard) {
         for (int i = 0; i < buyers; i++) send(guard.apply(sale(VIP)), caller());
+    }
+
+    private static Append withinLimit(Append append) {
+        return append.within(Limit.atMost(10, USES));
     }
 
     private Append sale(String promo) {
