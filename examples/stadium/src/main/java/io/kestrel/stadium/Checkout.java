@@ -9,9 +9,12 @@ import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
 import io.kestrel.tickets.TicketEvents;
 import io.kestrel.views.RunningView;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import javax.sql.DataSource;
 
 /** The write side: sells an order, and tells the buyer how it went once the seat map agrees. */
 final class Checkout {
@@ -23,7 +26,12 @@ final class Checkout {
         UNKNOWN
     }
 
-    record Answer(Result result, String message) {}
+    /** @param hold the position of a hold's last event, by which the page tells it from a later one on the same seat */
+    record Answer(Result result, String message, long hold) {
+        Answer(Result result, String message) {
+            this(result, message, 0);
+        }
+    }
 
     /** Short enough to watch. A real shop would give some minutes. */
     static final Duration HOLD_TIME = Duration.ofSeconds(20);
@@ -35,8 +43,10 @@ final class Checkout {
 
     private final BoxOffice boxOffice;
     private final RunningView view;
+    private final DataSource database;
 
-    Checkout(BoxOffice boxOffice, RunningView view) {
+    Checkout(BoxOffice boxOffice, RunningView view, DataSource database) {
+        this.database = database;
         this.boxOffice = boxOffice.withHoldTime(HOLD_TIME);
         this.view = view;
     }
@@ -100,8 +110,7 @@ final class Checkout {
         return switch (outcome) {
             case Outcome.Accepted<Refusal> taken ->
                 onceTaken.at(taken.committed().last());
-            case Outcome.Declined<Refusal> no ->
-                onceVisible(no.head(), Result.REFUSED, explain(no.reason(), order) + " Nothing was bought.");
+            case Outcome.Declined<Refusal> no -> refused(order, no);
             case Outcome.KeyReused<Refusal> _ ->
                 new Answer(Result.REFUSED, "That key belongs to another order. Nothing was bought.");
             case Outcome.Failed<Refusal> failed
@@ -112,10 +121,36 @@ final class Checkout {
         };
     }
 
+    private Answer refused(Order order, Outcome.Declined<Refusal> no) throws InterruptedException {
+        Answer plain = onceVisible(no.head(), Result.REFUSED, explain(no.reason(), order) + " Nothing was bought.");
+        List<String> own = no.reason() == Refusal.SEAT_TAKEN ? heldByTheSameFan(order) : List.of();
+        return own.isEmpty()
+                ? plain
+                : new Answer(
+                        Result.REFUSED,
+                        "You hold %s already. Press Pay to buy what you hold.".formatted(String.join(", ", own)));
+    }
+
+    private List<String> heldByTheSameFan(Order order) {
+        try {
+            return TicketsView.holdsFor(order.show(), database).stream()
+                    .filter(hold ->
+                            hold.fan().equals(order.fan()) && order.seats().contains(hold.seat()))
+                    .map(TicketsView.Hold::seat)
+                    .toList();
+        } catch (SQLException unread) {
+            // The refusal stands without the table.
+            return List.of();
+        }
+    }
+
     /** This is how a buyer reads their own write. The answer stands even if the view is late. */
     private Answer onceVisible(Position position, Result result, String message) throws InterruptedException {
         boolean visible = view.await(position, WAIT_FOR_THE_VIEW);
-        return new Answer(result, visible ? message : message + " The seat map is behind, and does not show it yet.");
+        return new Answer(
+                result,
+                visible ? message : message + " The seat map is behind, and does not show it yet.",
+                result == Result.HELD ? position.value() : 0);
     }
 
     private static String explain(Refusal refusal, Order order) {

@@ -1,14 +1,17 @@
 package io.kestrel.stadium;
 
 import io.kestrel.client.KestrelClient;
+import io.kestrel.model.Read;
 import io.kestrel.stadium.Stadium.Seat;
 import io.kestrel.stadium.TicketsView.Ticket;
 import io.kestrel.tickets.BoxOffice;
+import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.ViewStatus;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,18 +30,30 @@ public final class TicketsApp implements AutoCloseable {
             long viewLag,
             @Nullable String viewProblem) {}
 
+    record Held(long position, long millisLeft) {}
+
+    private static final Duration PATIENCE_WITH_THE_STORE = Duration.ofSeconds(1);
+
+    private final KestrelClient client;
     private final DataSource database;
     private final WebServer web;
     private final RunningView view;
     private final List<Rush> rushes = new ArrayList<>();
 
-    /** Listens on loopback, on a free port if {@code port} is 0. Close it before the client and the database. */
-    public TicketsApp(KestrelClient client, DataSource database, int port) throws IOException {
+    /**
+     * Listens on loopback, on a free port if {@code port} is 0. Close it before the client and the database.
+     *
+     * @param ownsTheStore then it sets its rules there, for every client. In a store that others use, each order carries them as limits.
+     */
+    public TicketsApp(KestrelClient client, boolean ownsTheStore, DataSource database, int port) throws IOException {
+        if (ownsTheStore) Stadium.RULES.setIn(client.admin());
+        this.client = client;
         this.database = database;
         web = new WebServer(port);
         view = TicketsView.DEFINITION.start(client, database);
-        BoxOffice boxOffice = new BoxOffice(client.async().inAnyOrder(), Stadium.RULES);
-        Checkout checkout = new Checkout(boxOffice, view);
+        BoxOffice boxOffice = new BoxOffice(
+                client.async().inAnyOrder(), Stadium.RULES, ownsTheStore ? Checks.RULES : Checks.CONDITIONS);
+        Checkout checkout = new Checkout(boxOffice, view, database);
 
         web.file("/", "index.html", "text/html");
         web.file("/app.js", "app.js", "text/javascript");
@@ -55,7 +70,7 @@ public final class TicketsApp implements AutoCloseable {
             rushes.add(rush);
             web.get("/api/" + show, () -> stateOf(show, rush));
             web.post("/api/" + show + "/orders", OrderForm.class, form -> checkout.buy(form.toOrder(show)));
-            web.get("/api/" + show + "/holds", () -> millisLeftBySeat(show));
+            web.get("/api/" + show + "/holds", () -> holdsBySeat(show));
             web.post("/api/" + show + "/holds", OrderForm.class, form -> checkout.hold(form.toOrder(show)));
             web.post("/api/" + show + "/payments", OrderForm.class, form -> checkout.pay(form.toOrder(show)));
             web.post("/api/" + show + "/rush", Object.class, _ -> {
@@ -77,11 +92,13 @@ public final class TicketsApp implements AutoCloseable {
         view.close();
     }
 
-    private Map<String, Long> millisLeftBySeat(String show) throws SQLException {
+    private Map<String, Held> holdsBySeat(String show) throws SQLException {
         long earliestMillis = System.currentTimeMillis() - Checkout.HOLD_TIME.toMillis();
         return TicketsView.holdsFor(show, database).stream()
                 .collect(Collectors.toMap(
-                        TicketsView.Hold::seat, hold -> Math.max(0, hold.sinceMillis() - earliestMillis), Math::max));
+                        TicketsView.Hold::seat,
+                        hold -> new Held(hold.position(), Math.max(0, hold.sinceMillis() - earliestMillis)),
+                        (one, _) -> one));
     }
 
     private ShowState stateOf(String show, Rush rush) throws SQLException {
@@ -92,6 +109,15 @@ public final class TicketsApp implements AutoCloseable {
                 rush.progress(),
                 status.lagEvents(),
                 // The view has logged the cause, which is nothing for a buyer.
-                status.problem() == null ? null : "The seat map is not being updated. You can still buy.");
+                status.problem() == null ? null : "The seat map is not being updated. " + whetherOneCanBuy());
+    }
+
+    /** A fresh read needs a majority, as a sale does. */
+    private String whetherOneCanBuy() {
+        return client.async()
+                .withTimeout(PATIENCE_WITH_THE_STORE)
+                .read(Read.of())
+                .handle((_, failure) -> failure == null ? "You can still buy." : "Nothing can be sold just now.")
+                .join();
     }
 }

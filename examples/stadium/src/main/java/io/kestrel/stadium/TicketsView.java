@@ -16,12 +16,14 @@ import javax.sql.DataSource;
 final class TicketsView {
     record Ticket(String seat, String fan, boolean withCode) {}
 
-    record Hold(String seat, long sinceMillis) {}
+    record Hold(long position, String seat, String fan, long sinceMillis) {}
 
     /** A row is a sale and not a seat, so a seat that was sold twice would have two rows, and the page would say so. */
     static final View DEFINITION = View.named("tickets", steps())
-            .version(3)
-            .table("holds", "held_at BIGINT PRIMARY KEY, show_name VARCHAR, seat VARCHAR, since_millis BIGINT")
+            .version(4)
+            .table(
+                    "holds",
+                    "held_at BIGINT PRIMARY KEY, show_name VARCHAR, seat VARCHAR, fan VARCHAR, since_millis BIGINT")
             .table(
                     "tickets",
                     "sold_at BIGINT PRIMARY KEY, show_name VARCHAR, seat VARCHAR, fan VARCHAR, with_code BOOLEAN")
@@ -29,10 +31,11 @@ final class TicketsView {
                 String type = step.event().type();
                 if (type.equals(TicketEvents.HELD))
                     sql.update(
-                            "INSERT INTO {holds} VALUES (?, ?, ?, ?)",
+                            "INSERT INTO {holds} VALUES (?, ?, ?, ?, ?)",
                             step.position().value(),
                             step.tagValue("show:"),
                             seatOf(step),
+                            step.tagValue("fan:"),
                             step.timestampMillis());
                 if (type.equals(TicketEvents.PAID) || type.equals(TicketEvents.RELEASED))
                     sql.update(
@@ -69,9 +72,9 @@ final class TicketsView {
     static List<Hold> holdsFor(String show, DataSource database) throws SQLException {
         return select(
                 database,
-                "SELECT seat, since_millis FROM holds WHERE show_name = ?",
+                "SELECT held_at, seat, fan, since_millis FROM holds WHERE show_name = ?",
                 show,
-                row -> new Hold(row.getString(1), row.getLong(2)));
+                row -> new Hold(row.getLong(1), row.getString(2), row.getString(3), row.getLong(4)));
     }
 
     private interface RowReader<T> {

@@ -3,6 +3,9 @@
 import { startHolds } from './holds.js';
 
 const POLL_MILLIS = 200;
+const LOOK_TIMEOUT_MILLIS = 5000;
+// The application waits for the store and then for the view, and may still answer until then.
+const ORDER_TIMEOUT_MILLIS = 45000;
 
 export const $ = id => document.getElementById(id);
 // Text that is written again, even unchanged, would lose its selection.
@@ -11,9 +14,9 @@ export const write = (id, number) => say(id, number.toLocaleString('en'));
 const element = (tag, properties) => Object.assign(document.createElement(tag), properties);
 
 /** A GET, or with a body a POST. Throws if the server gives no answer or fails. */
-export async function call(path, body) {
+export async function call(path, body, timeoutMillis = LOOK_TIMEOUT_MILLIS) {
   const post = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(body) };
-  const response = await fetch('api/' + path, body && post);
+  const response = await fetch('api/' + path, { ...body && post, signal: AbortSignal.timeout(timeoutMillis) });
   const answer = await response.json();
   if (response.status >= 500) throw new Error(answer.message);
   return answer;
@@ -65,7 +68,7 @@ function paint() {
 // Refreshes take turns, so that an older answer cannot undo a purchase on the screen.
 let lastRefresh = Promise.resolve();
 const refresh = () => lastRefresh = lastRefresh.then(() => call(show)).then(display).catch(failure => {
-  showHealth('bad', failure instanceof TypeError ? 'The application does not answer' : failure.message);
+  showHealth('bad', failure instanceof TypeError || failure instanceof DOMException ? 'The application does not answer' : failure.message);
 });
 
 function display({ tickets: sold, code, rush, viewLag, viewProblem }) {
@@ -93,15 +96,15 @@ function showHealth(tone, text) {
 export async function submit(step, order) {
   const id = `${show}/${step} ${JSON.stringify(order)}`;
   const key = sessionStorage[id] ??= order.key ?? crypto.randomUUID();
-  const { result = 'REFUSED', message } = await call(`${show}/${step}`, { ...order, key })
+  const { result = 'REFUSED', message, hold } = await call(`${show}/${step}`, { ...order, key }, ORDER_TIMEOUT_MILLIS)
     .catch(() => ({ result: 'UNKNOWN', message: 'No answer came. Press it again: it cannot count twice.' }));
   if (result !== 'UNKNOWN') sessionStorage.removeItem(id);
-  return { result, message, key };
+  return { result, message, key, hold };
 }
 
 const orderOnForm = () => ({ fan: fan(), seats: wanted(), code: $('code').value.trim().toUpperCase() });
 
-/** Buys or holds what is on the form. Gives the order, with its key, if it is now held. */
+/** Buys or holds what is on the form. Gives the order, with its key, and its position, if it is now held. */
 async function place(step) {
   const order = orderOnForm();
   // A second press finds the form empty, which is no reason to take the confirmation away.
@@ -117,7 +120,7 @@ async function place(step) {
   paint();
   $('buy').disabled = $('hold').disabled = false;
   tell(answer);
-  return answer.result === 'HELD' ? { ...order, key: answer.key } : null;
+  return answer.result === 'HELD' ? { order: { ...order, key: answer.key }, position: answer.hold } : null;
 }
 
 const tell = ({ result, message }) => Object.assign($('answer'), { className: result.toLowerCase(), textContent: message });

@@ -6,35 +6,48 @@ const $ = id => document.getElementById(id);
 
 /** `tell` shows an answer. */
 export function startHolds({ call, show, submit, tell }) {
-  // The orders that are held, each with its key, until they are paid for or gone. They outlast a reload.
-  let held = JSON.parse(sessionStorage.getItem('holds ' + show)) ?? [];
+  // The orders that are held, each with its key and position, until they are paid for or gone. They outlast a reload.
+  let held = JSON.parse(sessionStorage.getItem('held ' + show)) ?? [];
   let steps = 0;
+  let asking = 0;
 
   function store(orders) {
     held = orders;
-    sessionStorage.setItem('holds ' + show, JSON.stringify(held));
+    sessionStorage.setItem('held ' + show, JSON.stringify(held));
     $('pay').disabled = !held.length;
     steps++;
   }
 
   async function refresh() {
     const stepsBefore = steps;
-    const millisLeft = await call(show + '/holds').catch(() => null);
-    if (!millisLeft || steps !== stepsBefore) return;
-    for (const circle of $('seats').children) circle.toggleAttribute('data-held', circle.id in millisLeft);
-    const left = Math.min(...held.map(order => millisLeft[order.seats[0]] ?? Infinity));
+    const bySeat = await call(show + '/holds').catch(() => null);
+    if (!bySeat || steps !== stepsBefore) return;
+    for (const circle of $('seats').children) circle.toggleAttribute('data-held', circle.id in bySeat);
+    const millisLeft = new Map(Object.values(bySeat).map(hold => [hold.position, hold.millisLeft]));
+    const left = Math.min(...held.map(hold => millisLeft.get(hold.position) ?? Infinity));
     $('pay').disabled = !held.length;
     $('pay').textContent = left === Infinity ? 'Pay' : `Pay within ${Math.ceil(left / 1000)} s`;
+    const unseen = held.find(hold => !millisLeft.has(hold.position));
+    if (unseen && !asking) askAbout(unseen);
   }
 
-  async function pay(order) {
-    const answer = await submit('payments', order);
-    if (answer.result !== 'UNKNOWN') store(held.filter(other => other !== order));
+  /** The view may only be behind, so it is the store that says whether a hold has ended. */
+  async function askAbout(hold) {
+    const stepsBefore = steps;
+    const answer = await send('holds', hold);
+    if (steps === stepsBefore + 1 && !held.includes(hold) && !asking) await tell(answer);
+  }
+
+  async function send(step, hold) {
+    asking++;
+    const answer = await submit(step, hold.order);
+    asking--;
+    if (!['UNKNOWN', 'HELD'].includes(answer.result)) store(held.filter(other => other !== hold));
     return answer;
   }
 
   $('pay').onclick = async () => {
-    const answers = await Promise.all(held.map(pay));
+    const answers = await Promise.all(held.map(hold => send('payments', hold)));
     const { result } = answers.find(answer => answer.result !== 'BOUGHT') ?? answers[0];
     await refresh();
     await tell({ result, message: [...new Set(answers.map(answer => answer.message))].join(' ') });
@@ -42,5 +55,5 @@ export function startHolds({ call, show, submit, tell }) {
 
   const poll = () => refresh().then(() => setTimeout(poll, POLL_MILLIS));
   poll();
-  return { keep: order => store([...held, order]), refresh };
+  return { keep: hold => store([...held, hold]), refresh };
 }

@@ -28,6 +28,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -61,6 +62,11 @@ class TicketsAppTest extends RealProcessTest {
         assertThat(buy(browser)).isEqualTo("Seat J3-6 is already taken. Nothing was bought.");
         browser.type("#wanted", "J4-6");
         assertThat(buy(browser)).isEqualTo("You bought J4-6.");
+        try (var rules = URI.create(app.said("console is at (\\S+)") + "v1/rules")
+                .toURL()
+                .openStream()) {
+            assertThat(rules).asString(StandardCharsets.UTF_8).contains("one-holder-a-seat");
+        }
 
         browser.click("#stand");
         browser.awaitText("#standing-answer", "Your card has only €0");
@@ -117,11 +123,59 @@ class TicketsAppTest extends RealProcessTest {
         browser.awaitText("#pay", "Pay within \\d+ s");
         assertThat(browser.texts("circle[data-held]")).hasSize(1);
         browser.saveScreenshot("tickets-hold");
+        browser.click("#J3-6");
+        assertThat(buy(browser)).isEqualTo("You hold J3-6 already. Press Pay to buy what you hold.");
         await("the seat to be free", () -> browser.texts("circle[data-held]").isEmpty());
-        browser.click("#pay");
 
         browser.awaitText("#answer", "Your hold has run out");
+        assertThat(browser.texts("#pay:disabled")).containsExactly("Pay");
         assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
+    void anotherFansHoldOnTheSeatIsNotCountedDownAndALostStoreIsNotPassedOver() throws IOException {
+        Browser browser = openTheShop();
+        List.of("#J3-6", "#hold").forEach(browser::click);
+        browser.awaitText("#pay", "Pay within");
+
+        List<Event> handedOn = new ArrayList<>(TicketEvents.released(Order.of("Ada", "friday", "J3-6")));
+        handedOn.addAll(TicketEvents.held(Order.of("Bo", "friday", "J3-6")));
+        committed(client().append(Append.of(handedOn)));
+
+        browser.awaitText("#answer", "Your hold has run out");
+        browser.awaitTexts("#pay:disabled", "Pay");
+        assertThat(browser.texts("circle[data-held]")).hasSize(1);
+
+        cluster.leader().kill();
+        browser.awaitTexts("#health", "The seat map is not being updated. Nothing can be sold just now.");
+    }
+
+    @Test
+    void aFrozenApplicationIsNoticed() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        start(1);
+        App app = startApp("--connect " + cluster.grpcAddresses().getFirst());
+        browser.open(app.url());
+        browser.awaitText("#health", "up to date");
+
+        signal(app, "STOP");
+        try {
+            browser.awaitText("#health", "does not answer");
+        } finally {
+            signal(app, "CONT");
+        }
+
+        browser.awaitText("#health", "up to date");
+    }
+
+    private static void signal(App app, String name) throws IOException {
+        String pid = Long.toString(app.job().process().pid());
+        assertThat(new ProcessBuilder("kill", "-" + name, pid)
+                        .start()
+                        .onExit()
+                        .join()
+                        .exitValue())
+                .isZero();
     }
 
     @Test

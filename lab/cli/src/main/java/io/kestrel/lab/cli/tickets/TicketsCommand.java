@@ -96,7 +96,7 @@ public final class TicketsCommand implements Callable<Integer> {
                 : createSchema(url, client.history().orElseThrow());
         if (url != null && connect == null) closedAtExit(tables::dropSchema);
         closedAtExit(tables);
-        TicketsApp app = closedAtExit(new TicketsApp(client, tables.pool(), port));
+        TicketsApp app = closedAtExit(new TicketsApp(client, connect == null, tables.pool(), port));
 
         if (url != null) output.note("The view's table is " + tables.schema() + ".tickets.");
         output.result(
