@@ -228,9 +228,8 @@ class LayeringTest {
                     "PeerNetwork",
                     "Loop",
                     "FairThreads",
+                    "Thread",
                     "Indexer" -> true;
-            // The one exception only compares threads.
-            case "Thread" -> !access.getOriginOwner().getSimpleName().equals("PendingAppend");
             case "ThreadPoolExecutor", "ScheduledThreadPoolExecutor", "Timer" -> isMade;
             case "Random", "SplittableRandom" -> isMade && parameters.isEmpty();
             case "TimeLimit" -> !name.equals("spend");

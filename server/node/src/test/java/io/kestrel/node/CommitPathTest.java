@@ -98,6 +98,7 @@ class CommitPathTest {
         consensus.standing = true;
         consensus.stepDown();
         var held = node.send(buy("seat:A1", "fan:ada"));
+        ScriptedNode.await(consensus::hasAppendsWaiting);
 
         consensus.standing = false;
 

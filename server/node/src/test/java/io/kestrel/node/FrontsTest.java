@@ -345,7 +345,13 @@ class FrontsTest {
             byte[] reply = network.call(
                             leader.consensus.self.peerAddress(), PeerServices.BUNDLE, bundle.encode(), PATIENCE)
                     .join();
-            Verdicts.read(reply, (ofRequest, _) -> answers.addAll(ofRequest));
+            for (long ticket;
+                    (ticket = Verdicts.read(reply, (ofRequest, _) -> answers.addAll(ofRequest)))
+                            != Verdicts.COMPLETE; ) {
+                byte[] more = ByteBuffer.allocate(Long.BYTES).putLong(ticket).array();
+                reply = network.call(leader.consensus.self.peerAddress(), PeerServices.MORE_VERDICTS, more, PATIENCE)
+                        .join();
+            }
         }
         return answers.getFirst();
     }

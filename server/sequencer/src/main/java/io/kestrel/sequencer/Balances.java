@@ -4,6 +4,7 @@ import io.kestrel.model.AppendResult.Reason;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,9 +77,21 @@ final class Balances {
         return ruled == null ? IntStream.empty() : ruled.tagHashes();
     }
 
-    void advance(History history) {
+    boolean tryToAdopt(ByteBuffer counts, long position) {
+        takeRoomForObjects();
+        for (int i = 0; i < all.size(); i++) {
+            if (!all.get(i).tryToAdopt(counts, position)) return false;
+        }
+        return true;
+    }
+
+    private void takeRoomForObjects() {
         grant.take(Math.max(0, objectBytes - grantedBytes));
         grantedBytes = Math.max(grantedBytes, objectBytes);
+    }
+
+    void advance(History history) {
+        takeRoomForObjects();
         for (int i = 0; i < all.size(); i++) {
             history.spend(TagUses.STEPS_A_LOOK);
             all.get(i).advance(history);

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * runs in parallel; the {@link Sequencer} then has only the events after that position left to check.
  */
 public final class Findings {
-    /** A value, and the position that decided it or the upper half of a sum. */
-    private static final int COUNT_BYTES = 2 * Long.BYTES;
 
     private final FlatGroup group;
     private final Consumer<AppendResult> beforeKeeping;
@@ -141,8 +139,12 @@ public final class Findings {
         return new FindingsDigest(keys, latestKeys, clauses, ofRules, values);
     }
 
-    /** Whether {@link #countsToBytes} says all of them. A key that is used up is for the leader to find. */
-    public boolean canBeHandedOn() {
+    /**
+     * Whether they can be judged as they are, and {@link #countsToBytes} says all of them. A key that is used up, or a clause that
+     * starts beyond them, is for the leader to look into.
+     */
+    public boolean areComplete() {
+        if (furthestAfter > asOf) return false;
         for (AppendResult answer : earlier) {
             if (answer != null) return false;
         }
@@ -165,10 +167,29 @@ public final class Findings {
     /** What another node needs, beside the group and the head, to compare its findings. They must be advanced with rules. */
     public byte[] countsToBytes() {
         List<RunningCount> counts = isDoomed() ? tallies() : counts();
-        ByteBuffer out = ByteBuffer.allocate(COUNT_BYTES * counts.size());
+        ByteBuffer out = ByteBuffer.allocate(RunningCount.BYTES * counts.size());
         for (int i = 0; i < counts.size(); i++)
             out.putLong(counts.get(i).value).putLong(counts.get(i).second());
         return out.array();
+    }
+
+    /**
+     * For new findings: takes what {@link #countsToBytes} gave on another node, in place of a look-up. Returns false if those cannot
+     * be this group's counts under these rules, and then the findings are of no use.
+     */
+    public boolean tryToAdopt(ByteBuffer counts, long position, long closedKeysThere, RuleSet rulesThere) {
+        ByteBuffer in = counts.duplicate();
+        asOf = position;
+        closedKeys = closedKeysThere;
+        for (RunningCount tally : tallies()) {
+            if (!tally.tryToAdopt(in, position)) return false;
+        }
+        if (!isDoomed()) {
+            for (Balances member : balancesUnder(rulesThere)) {
+                if (!member.tryToAdopt(in, position)) return false;
+            }
+        }
+        return !in.hasRemaining() && areComplete();
     }
 
     /** False if they would be too many, whatever the log holds. */

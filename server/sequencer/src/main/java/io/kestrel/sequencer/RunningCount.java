@@ -1,10 +1,15 @@
 package io.kestrel.sequencer;
 
+import java.nio.ByteBuffer;
+
 /**
  * Something that is counted over the committed log, through a position that only moves on. The index is asked about all that is
  * new at once. If an attempt runs out of time over that, its resends ask about shorter stretches, so that each gets further.
  */
 abstract class RunningCount {
+    /** A value, and the position that decided it or the upper half of a sum. */
+    static final int BYTES = 2 * Long.BYTES;
+
     private static final long WHOLE_LOG = Long.MAX_VALUE;
 
     /** Doubling alone would bring each attempt back to the stretch that the last one failed at. */
@@ -77,6 +82,13 @@ abstract class RunningCount {
         through = Math.max(through, position);
         value = itsValue;
         setSecond(itsSecond);
+    }
+
+    /** The same from the next {@link #BYTES}, if there are so many. */
+    final boolean tryToAdopt(ByteBuffer counts, long position) {
+        if (counts.remaining() < BYTES) return false;
+        adopt(position, counts.getLong(), counts.getLong());
+        return true;
     }
 
     final State state() {

@@ -127,7 +127,7 @@ class FindingsTest {
 
         Findings findings = find(new Group(Condition.NONE, List.of(buy("seat:2"), sale)));
 
-        assertThat(findings.canBeHandedOn()).isFalse();
+        assertThat(findings.areComplete()).isFalse();
         assertThat(findings.hadKeyUsedBy(1)).isTrue();
         assertThat(findings.hadKeyUsedBy(0)).isFalse();
     }

@@ -55,7 +55,7 @@ public final class Groups {
     static Findings throughAFront(Group group, History log, RuleSet rules) {
         Findings found = findingsOf(group).advance(log, rules);
         boolean hasUsedKey = group.members().stream().anyMatch(member -> log.lookUp(member.key()) != null);
-        assertThat(found.canBeHandedOn()).isEqualTo(!hasUsedKey);
+        assertThat(found.areComplete()).isEqualTo(!hasUsedKey && found.furthestAfter() <= log.head());
         if (hasUsedKey) return found;
 
         ByteBuffer sent = ByteBuffer.wrap(found.countsToBytes());
@@ -64,7 +64,13 @@ public final class Groups {
             isDoomed |= requireClauses(group.members().get(member).condition(), log, sent) && member == 0;
         if (!isDoomed) group.members().forEach(member -> requireBalances(member, log, rules, sent));
         assertThat(sent.remaining()).isZero();
-        return found;
+        if (!found.areComplete()) return found;
+
+        Findings adopted = findingsOf(group);
+        assertThat(adopted.tryToAdopt(sent.rewind(), log.head(), log.closedKeys(), rules))
+                .isTrue();
+        assertThat(adopted.digest()).isEqualTo(found.digest());
+        return adopted;
     }
 
     /** Returns whether one is broken. */

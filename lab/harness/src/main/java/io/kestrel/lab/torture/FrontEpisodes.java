@@ -27,9 +27,9 @@ record FrontEpisodes(
         Dice dice) {
     static final String INDEXING = "node.state.Indexer.follow";
     static final String BUNDLING = "node.commit.Shipment.send";
-    static final String ADOPTING = "node.commit.FrontChecks.takeClaim";
+    static final String ADOPTING = "node.commit.SecondIndex.check";
     static final String PROPOSING = "node.commit.Proposer.turn";
-    static final String ANSWERING = "node.commit.Receipts$Receipt.add";
+    static final String ANSWERING = "node.commit.Replies$Reply.add";
     static final String HEARING = "node.commit.Shipment.onVerdicts";
 
     private static final int MANY_SEATS = 100;

@@ -46,6 +46,11 @@ public final class PeerServices {
 
     public static final int CONFIRM_FINDINGS = PeerNetwork.FIRST_NODE_SERVICE + 67;
 
+    /** These two are in {@code witness.proto}. Since protocol 6. */
+    public static final int WITNESS = PeerNetwork.FIRST_NODE_SERVICE + 110;
+
+    public static final int WITNESSED_BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 111;
+
     public static final int CONSUMER_CALL = PeerNetwork.FIRST_NODE_SERVICE + 80;
     public static final int RELAYED_CONSUMER_CALL = PeerNetwork.FIRST_NODE_SERVICE + 81;
 

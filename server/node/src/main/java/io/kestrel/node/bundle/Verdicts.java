@@ -62,7 +62,6 @@ public final class Verdicts {
         return out.position();
     }
 
-    /** Only after an answer has been added. */
     public byte[] finish(long ticket, long term) {
         if (term > 0)
             withRoomFor(COMMITTED_BYTES).putInt(lastRequest).putLong(term).putLong(MARK_OF_A_TERM);

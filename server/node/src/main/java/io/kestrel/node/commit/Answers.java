@@ -71,7 +71,7 @@ final class Answers {
             pending.complete(answers);
         } else if (answers.stream().noneMatch(Duplicates::isDuplicate)) {
             turns.answer(pending, answers);
-        } else {
+        } else if (pending.leaveBundle()) {
             pool.submit(
                             pending.caller,
                             () -> new Duplicates(applied, new LoggedFollowUps(applied, one.epoch().followUps))

@@ -5,7 +5,6 @@ import io.kestrel.consensus.peer.Peers;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
@@ -23,7 +22,6 @@ import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.declined.DeclinedWatch;
 import io.kestrel.node.declined.RuleForecasts;
 import io.kestrel.node.delay.DelayHost;
-import io.kestrel.node.followup.DeclinedStep;
 import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.followup.FollowUpTools;
@@ -41,7 +39,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,24 +48,21 @@ public final class Appends implements AutoCloseable {
     private static final int HOT_TAGS_SHOWN = 5;
 
     private final Readiness readiness;
-    private final BooleanSupplier diskHasRoom;
-    private final IntSupplier writableFormat;
     private final Workers workers;
 
+    private final Front front;
+    private final Witnesses witnesses;
+    private final Gates gates;
     private final TurnKeeper turns;
-    private final CommitLoop commitLoop;
+    private final SecondIndex second;
     private final Resolver resolver;
-
-    private final Uplink uplink;
-    private final IndexDisputes disputes;
-    private final FrontChecks fronts;
     private final CrossCheck crossCheck;
+    private final IndexDisputes disputes;
+    private final CommitLoop commitLoop;
+
     private final FollowUpTimer followUps;
     private final RuleForecasts forecasts;
-    private final RuleGuard ruleGuard;
     private final DeclinedWatch declinedWatch;
-    private final Consumer<PendingAppend> asFront;
-    private final Consumer<PendingAppend> asLeader;
     private volatile long progress;
 
     public Appends(
@@ -82,8 +76,7 @@ public final class Appends implements AutoCloseable {
             MemoryAccount memory,
             BooleanSupplier isIndexDisputed) {
         this.readiness = state.readiness();
-        this.diskHasRoom = state.log()::hasRoom;
-        this.writableFormat = consensus::writableFormat;
+
         this.workers = workers;
         NodeEnvironment env = workers.env();
 
@@ -100,34 +93,39 @@ public final class Appends implements AutoCloseable {
                 clock,
                 delays,
                 answers,
-                this::tryToCatchUp,
                 this::resolveAgain,
                 workers.deadlines(),
                 workers.onFatal());
         this.disputes = new IndexDisputes(consensus, network, state.audits(), workers.deadlines());
         this.crossCheck = new CrossCheck(consensus, network, state.indexed(), this::rulesAt, disputes, workers);
-        this.fronts =
-                new FrontChecks(env, consensus, commitLoop.epochs()::current, state.indexed(), workers.resolves());
-        var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, env::nanoTime);
-        this.resolver = new Resolver(state, readIndex, workers, commitLoop, unfinished, fronts, crossCheck);
 
-        var largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), resolver::resolve);
-        this.asLeader = largeAppends::pass;
+        var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, env::nanoTime);
+        this.resolver = new Resolver(state, readIndex, workers, commitLoop, unfinished, crossCheck);
+        String self = network.self().id();
+        this.second = new SecondIndex(consensus, self, state, workers, crossCheck, disputes, resolver, commitLoop);
         this.forecasts = new RuleForecasts(state, workers, RuleForecasts.USUAL_TABLE_BYTES);
-        this.ruleGuard = new RuleGuard(
-                forecasts, commitLoop.epochs(), workers.failures(), pending -> turns.admit(pending, asLeader));
+        Epochs epochs = commitLoop.epochs();
+        var ruleGuard = new RuleGuard(forecasts, epochs, workers.failures());
+        this.gates =
+                new Gates(tuning, state, consensus, epochs, ruleGuard, turns, workers.deadlines(), this::goOnAlone);
         this.declinedWatch = new DeclinedWatch(
                 state,
                 workers,
                 () -> followUpStep() instanceof FollowUpStep step ? step.declined : null,
                 commitLoop::signal);
 
+        BooleanSupplier isIndexSound = () -> readiness.isReady() && !isIndexDisputed.getAsBoolean();
         var terms = state.applied().terms();
-        this.uplink = new Uplink(
-                tuning.batchInterval().dividedBy(2), consensus, network, state.indexed(), workers, terms::heardOf);
-        var closedKeys = new ClosedKeyCheck(state.indexed(), workers.resolves(), workers.failures(), uplink::send);
-        this.asFront = new Front(consensus, state, isIndexDisputed, workers, closedKeys::pass)::resolve;
-
+        this.witnesses = new Witnesses(consensus, network, workers.deadlines());
+        this.front = new Front(
+                tuning,
+                state,
+                workers,
+                witnesses,
+                epochs::takesAppends,
+                window -> new OwnBundles(gates, second, crossCheck, resolver, commitLoop, window),
+                (window, onReady) -> new Uplink(
+                        consensus, network, state.indexed(), isIndexSound, terms::heardOf, workers, window, onReady));
         this.followUps = new FollowUpTimer(
                 new FollowUpTools(state, memory, crossCheck, workers),
                 new LargerLeaderSearch(env, consensus, network.self().id()),
@@ -138,14 +136,21 @@ public final class Appends implements AutoCloseable {
         state.indexed().onAdvance(() -> withDealer(Dealer::onIndexed));
 
         var callers = new RemoteCallers(network, memory, workers.deadlines());
-        var receipts = new Receipts(network, workers.deadlines(), workers.verdicts(), terms::latest);
-        var intake = new Intake(network, callers, receipts, fronts, workers);
+        var replies = new Replies(network, workers.deadlines(), workers.verdicts(), terms::latest);
         network.serve(
                 PeerServices.CONFIRM_FINDINGS,
                 new ConfirmationService(state, isIndexDisputed, callers, memory, unfinished, workers));
-        // An append passes up the tree, and then between voters at most once, so it cannot go round in circles.
-        intake.serve(PeerServices.RELAYED_BUNDLE, pending -> relay(pending, closedKeys));
-        intake.serve(PeerServices.BUNDLE, pending -> accept(pending, Appends::refuseAsNoLeader));
+        network.serve(PeerServices.WITNESS, new WitnessService(self, state, isIndexSound, memory, workers));
+        new Intake(
+                        tuning,
+                        callers,
+                        replies,
+                        second,
+                        commitLoop::bundledBytes,
+                        this::takeClaimed,
+                        this::takeUnresolved,
+                        workers)
+                .serve(network);
     }
 
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
@@ -212,9 +217,12 @@ public final class Appends implements AutoCloseable {
         return turns.hottest();
     }
 
-    /** What this node, as the leader, has made of the other voters' findings. */
+    /** What this node's front has done, and what it has made of other fronts' findings as the leader. */
     public Map<String, Object> frontDetails() {
-        Map<String, Object> details = new TreeMap<>(fronts.details());
+        Map<String, Object> details = new TreeMap<>(second.details());
+        details.putAll(resolver.details());
+        details.put("shed", front.shed());
+        details.put("lateWitnesses", witnesses.late());
         details.putAll(crossCheck.details());
         return details;
     }
@@ -275,28 +283,28 @@ public final class Appends implements AutoCloseable {
     private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {
         pending.timeBy(workers.stages());
         workers.deadlines().watch(pending);
-        accept(pending, asFront);
+        takeUnresolved(pending);
         return pending.answer;
     }
 
-    private void accept(PendingAppend pending, Consumer<PendingAppend> ifNotLeading) {
-        if (!readiness.isReady()) pending.giveUp(readiness.refusal());
-        else if (DeclinedStep.settlesOne(pending.group) && writableFormat.getAsInt() < EntryFormat.ELAPSED_TIME)
-            pending.giveUp(Unavailable.settlingNeedsUpgrade());
-        else if (!commitLoop.epochs().takesAppends()) ifNotLeading.accept(pending);
-        else if (!diskHasRoom.getAsBoolean()) pending.giveUp(Unavailable.diskFull());
-        else if (pending.group.tagCount() > HeapLimits.MOST_TAGS) pending.giveUp(HeapLimits.tooManyTags());
-        else ruleGuard.pass(pending);
+    private void takeUnresolved(PendingAppend pending) {
+        // A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on
+        // either.
+        boolean needsNoIndex = pending.isRelayed() && !readiness.isReady() && readiness.hasSoundLog();
+        if (!needsNoIndex && gates.refusalOnAnyNode(pending.group) instanceof UnavailableException why)
+            pending.giveUp(why);
+        else front.take(pending);
     }
 
-    /** A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on either. */
-    private void relay(PendingAppend pending, ClosedKeyCheck upstream) {
-        if (readiness.isReady() || !readiness.hasSoundLog()) accept(pending, asFront);
-        else upstream.pass(pending);
+    private void takeClaimed(List<PendingAppend> bundle) {
+        bundle.removeIf(pending -> !gates.admit(pending));
+        second.check(bundle);
     }
 
-    private static void refuseAsNoLeader(PendingAppend pending) {
-        pending.giveUp(Unavailable.noLeader());
+    /** For one that has waited at a gate. */
+    private void goOnAlone(PendingAppend pending) {
+        if (pending.state() instanceof AppendState.Claimed) second.check(List.of(pending));
+        else resolver.resolve(pending, null);
     }
 
     private @Nullable FollowUpStep followUpStep() {
@@ -309,10 +317,6 @@ public final class Appends implements AutoCloseable {
                 : null;
     }
 
-    private boolean tryToCatchUp(PendingAppend pending) {
-        return resolver.tryToCatchUp(pending);
-    }
-
     private void resolveAgain(PendingAppend pending) {
         resolver.resolveAgain(pending);
     }
@@ -323,7 +327,7 @@ public final class Appends implements AutoCloseable {
         declinedWatch.close();
         forecasts.close();
         withDealer(Dealer::end);
-        uplink.close();
+        front.close();
         crossCheck.close();
         commitLoop.close();
         turns.close();

@@ -19,7 +19,7 @@ record ClosedKeyCheck(IndexedLog indexed, FairPool pool, Failures failures, Cons
             onward.accept(pending);
             return;
         }
-        pool.submit(pending.caller, () -> reserveRoom(pending), pending.hadTurn).whenComplete((_, failure) -> {
+        pool.submit(pending.caller, () -> reserveRoom(pending)).whenComplete((_, failure) -> {
             if (failure == null) onward.accept(pending);
             else pending.giveUp(failures.explain(failure));
         });

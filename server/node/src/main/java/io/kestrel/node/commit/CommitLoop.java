@@ -27,6 +27,7 @@ import io.kestrel.node.work.Loop;
 import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.RuleActivity;
 import io.kestrel.sequencer.Sequencer;
 import io.kestrel.sequencer.Verdict;
@@ -37,7 +38,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's one serial step: it takes resolved appends, has the sequencer judge them, and proposes the batch. */
@@ -50,9 +50,6 @@ final class CommitLoop implements AutoCloseable {
 
     /** While a batch gathers, what has come is judged this often, so that little is left to do when it is due. */
     private static final int PASSES_AN_INTERVAL = 3;
-
-    /** In one round, so that costly clauses cannot hold this thread for long. */
-    private static final int MOST_CATCH_UPS = 64;
 
     /**
      * A batch that has begun may grow to this size even if that overfills the window. Room comes back only after a commit and
@@ -86,7 +83,7 @@ final class CommitLoop implements AutoCloseable {
     private final IndexedLog indexed;
     private final LogClock clock;
     private final Answers answers;
-    private final Predicate<PendingAppend> tryToCatchUp;
+
     private final Consumer<PendingAppend> resolveAgain;
     private final Epochs epochs;
     private final BatchWriter draft = new BatchWriter();
@@ -111,7 +108,6 @@ final class CommitLoop implements AutoCloseable {
             LogClock clock,
             DelayHost delays,
             Answers answers,
-            Predicate<PendingAppend> tryToCatchUp,
             Consumer<PendingAppend> resolveAgain,
             Deadlines deadlines,
             Consumer<Throwable> onFatal) {
@@ -124,9 +120,9 @@ final class CommitLoop implements AutoCloseable {
         this.indexed = indexed;
         this.clock = clock;
         this.answers = answers;
-        this.tryToCatchUp = tryToCatchUp;
+
         this.resolveAgain = resolveAgain;
-        this.inbox = new Inbox(tuning, env::nanoTime);
+        this.inbox = new Inbox(tuning);
         this.order = new OrderGate(env, inbox::putBack);
         this.proposer = new Proposer(env, consensus, onFatal);
         this.loop = env.newLoop("commit", this::turn, onFatal);
@@ -138,8 +134,12 @@ final class CommitLoop implements AutoCloseable {
         return epochs;
     }
 
-    boolean isFullFor(PendingAppend pending) {
-        return inbox.isFullFor(pending);
+    boolean isFullForLoners() {
+        return inbox.isFullForLoners();
+    }
+
+    long bundledBytes() {
+        return inbox.bundledBytes();
     }
 
     boolean hasWaiting() {
@@ -170,9 +170,17 @@ final class CommitLoop implements AutoCloseable {
         return ruleActivity;
     }
 
-    void offer(PendingAppend resolved) {
-        resolved.timeAs(Stage.QUEUE);
-        inbox.offer(resolved);
+    /** @param onTaken runs once they have left the inbox */
+    void offer(List<PendingAppend> agreed, Runnable onTaken) {
+        for (PendingAppend pending : agreed) pending.timeAs(Stage.QUEUE);
+        inbox.offer(agreed, onTaken);
+        loop.signal();
+    }
+
+    /** If it is not agreed, it waits for an epoch and is then sent back. */
+    void offerAlone(PendingAppend pending) {
+        pending.timeAs(Stage.QUEUE);
+        inbox.offerAlone(pending);
         loop.signal();
     }
 
@@ -216,7 +224,7 @@ final class CommitLoop implements AutoCloseable {
 
         sequence(epoch, sequencer);
         rounds.incrementAndGet();
-        inbox.onRoundEnded();
+
         sequencingHugeAppend = false;
         return Loop.AGAIN;
     }
@@ -231,23 +239,19 @@ final class CommitLoop implements AutoCloseable {
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
-        int catchUps = 0;
+
         while (bytes < tuning.batchBytes()
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && takeUntilDue(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
-            if (order.holds(pending)) continue;
+            if (pending.isAnswered() || order.holds(pending)) continue;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
-            pending.leaveWaitlist();
-            if (!(pending.isConfirmed && sequencer.canAdmit(pending.findings()))
-                    && (catchUps++ >= MOST_CATCH_UPS
-                            || !tryToCatchUp.test(pending)
-                            || !sequencer.canAdmit(pending.findings()))) {
+            if (!(pending.state() instanceof AppendState.Agreed agreed && sequencer.canAdmit(agreed.findings()))) {
                 epoch.rules = sequencer.rules();
                 resolveAgain.accept(pending);
                 continue;
             }
-            Verdict verdict = judge(epoch, sequencer, pending);
+            Verdict verdict = judge(epoch, sequencer, pending, agreed.findings());
             if (verdict == null) continue;
             pending.timeAs(Stage.BATCH);
             order.onJudged(pending);
@@ -279,22 +283,21 @@ final class CommitLoop implements AutoCloseable {
             epoch.delays.endRound(sequencer.tip(), draftMillis(epoch), epoch.followUps.mayHavePending(), draft::add);
     }
 
-    private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending) {
-        if (pending.findings().asOf() > sequencer.tip()) {
+    private @Nullable Verdict judge(Epoch epoch, Sequencer sequencer, PendingAppend pending, Findings findings) {
+        if (findings.asOf() > sequencer.tip()) {
             // The findings may cover events that this epoch never saw.
             pending.giveUp(Unavailable.leaderChanged());
         } else if ((pending.group.hasExtras() || DeclinedStep.settlesOne(pending.group)) && !maySchedule(epoch)) {
             pending.giveUp(Unavailable.notReady());
         } else if (pending.amountWatch != null && !epoch.followUps.declined.watches.isOpen(pending.amountWatch)) {
             pending.giveUp(Unavailable.leaderChanged());
-        } else if (pending.letGo()) {
-            check(pending.isConfirmed, "a verdict would rest on one index");
+        } else if (pending.moveTo(AppendState.JUDGED)) {
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             if (epoch.dealer() instanceof Dealer dealer && pending.group.hasReceipts())
-                return dealer.withReceipts(receipts -> sequencer.admit(pending.findings(), receipts));
-            if (RuleGuard.lateRefusal(pending, sequencer) instanceof Invalid refusal)
+                return dealer.withReceipts(receipts -> sequencer.admit(findings, receipts));
+            if (RuleGuard.lateRefusal(pending, findings, sequencer) instanceof Invalid refusal)
                 return new Verdict(List.of(refusal), 0, false, Verdict.EVERYTHING);
-            return isOneRuleTooMany(sequencer, pending) ? TOO_MANY_RULES : sequencer.admit(pending.findings());
+            return isOneRuleTooMany(sequencer, pending, findings) ? TOO_MANY_RULES : sequencer.admit(findings);
         }
         return null;
     }
@@ -314,13 +317,13 @@ final class CommitLoop implements AutoCloseable {
         }
     }
 
-    private static boolean isOneRuleTooMany(Sequencer sequencer, PendingAppend pending) {
+    private static boolean isOneRuleTooMany(Sequencer sequencer, PendingAppend pending, Findings findings) {
         if (!(pending.ruleChange instanceof RuleChange change && change.rule() instanceof Rule rule)) return false;
         RuleSet before = sequencer.rules();
         RuleSet after = before.with(rule);
         // A log may hold more from an earlier release, and its rules can still be changed.
         return (after.size() > Limits.RULES || after.textBytes() > Math.max(Limits.ALL_RULES_BYTES, before.textBytes()))
-                && !sequencer.isRepeat(pending.findings());
+                && !sequencer.isRepeat(findings);
     }
 
     /** Must follow the verdict at once, since a rule change holds for the very next append. */

@@ -9,4 +9,12 @@ import java.time.Duration;
  * @param mostHeldConflicts how many losers may wait for a turn
  */
 public record CommitTuning(
-        WindowSize window, int batchBytes, int batchesInFlight, Duration batchInterval, int mostHeldConflicts) {}
+        WindowSize window, int batchBytes, int batchesInFlight, Duration batchInterval, int mostHeldConflicts) {
+    /** About 6,000 usual appends: 50 ms of a front's half of the highest rate. */
+    private static final long LARGEST_FRONT_WINDOW_BYTES = 8 << 20;
+
+    /** The weight of the appends that one front may have under way. Two fronts' are about a third of what the window keeps. */
+    long frontWindowBytes() {
+        return Math.min(Math.max(32L * window.keep(), batchBytes), LARGEST_FRONT_WINDOW_BYTES);
+    }
+}

@@ -5,6 +5,7 @@ import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.work.Deadlines;
+import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,11 @@ final class Epochs {
     /** Also while it stands for election: appends are then resolved and wait, so that its first batch is ready. */
     boolean takesAppends() {
         return leadingTerm != NOT_LEADING || consensus.expectsToLead();
+    }
+
+    /** Whether it would write to a tag that another append has reserved. */
+    boolean keepOut(FlatGroup group) {
+        return current instanceof Epoch epoch && epoch.waitlist.reservation.keepsOut(group);
     }
 
     /** All earlier terms have been applied, so the applied head is the end of the log. */

@@ -1,99 +1,177 @@
 package io.kestrel.node.commit;
 
-import io.kestrel.consensus.Consensus;
 import io.kestrel.index.api.IndexView;
-import io.kestrel.index.api.OutOfTimeException;
-import io.kestrel.model.NodeStatus;
-import io.kestrel.node.api.Caller;
-import io.kestrel.node.bundle.Forwarded;
-import io.kestrel.node.state.IndexHistory;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.RuleSet;
+import io.kestrel.node.bundle.Note;
 import io.kestrel.node.state.LocalState;
-import io.kestrel.node.work.ChargedGrant;
-import io.kestrel.node.work.ColdLookUps;
-import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Loop;
+import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the appends that come to a ready follower, as of its own index's head, so that the leader need ask no other voter.
- * A front decides nothing, and refuses nothing. What is large or costly, or has a key that is used up, goes on unresolved. So does
- * all that a read replica gets, and all that comes while this node's index is disputed, damaged or slow.
+ * Takes a node's own appends, the leader's too, and resolves them a bundle at a time, as of its index's head. It decides nothing.
+ * What is large or costly, or has a key that is used up, goes on unresolved. So does all that a read replica gets, and all that
+ * comes while this node's index is disputed, damaged or slow.
+ *
+ * <p>The appends that need the disk do not hold up the others, and a witness is asked about them while this node's disk is read.
  */
-record Front(
-        Consensus consensus,
-        LocalState state,
-        BooleanSupplier isIndexDisputed,
-        Workers workers,
-        Consumer<PendingAppend> onward) {
-    /** Thousands of rules may cover one tag. */
-    private static final int MOST_COUNT_BYTES = 16 << 10;
+final class Front implements AutoCloseable {
+    /** After a bundle of this many appends the next one gathers for twice as long. */
+    private static final int BUSY_APPENDS = 64;
 
-    /** Most appends need only memory, and are done on the spot. Nothing deposes a follower whose disk hangs, so none waits long for that. */
-    void resolve(PendingAppend pending) {
+    private record Lookup(PendingAppend pending, CompletableFuture<@Nullable Findings> findings) {}
+
+    private final FrontQueue waiting = new FrontQueue();
+    private final LocalState state;
+    private final Workers workers;
+    private final Witnesses witnesses;
+    private final BooleanSupplier leads;
+    private final OwnBundles own;
+    private final Uplink uplink;
+    private final BundleWindow window;
+    private final long bundleBytes;
+    private final long intervalNanos;
+    private final Runner loop;
+
+    /** For bundles that the pool resolves, while this front's thread has more. */
+    private final Semaphore helpers = new Semaphore(2);
+
+    Front(
+            CommitTuning tuning,
+            LocalState state,
+            Workers workers,
+            Witnesses witnesses,
+            BooleanSupplier leads,
+            Function<BundleWindow, OwnBundles> own,
+            BiFunction<BundleWindow, Runnable, Uplink> uplink) {
+        this.state = state;
+        this.workers = workers;
+        this.witnesses = witnesses;
+        this.leads = leads;
+        this.bundleBytes = tuning.frontWindowBytes() / 4;
+        this.intervalNanos = tuning.batchInterval().toNanos() / 2;
+        this.loop = workers.env().newLoop("front", this::step, workers.onFatal());
+        this.window = new BundleWindow(tuning.frontWindowBytes(), loop::wake);
+        this.own = own.apply(window);
+        this.uplink = uplink.apply(window, loop::signal);
+        loop.start();
+    }
+
+    void take(PendingAppend pending) {
+        waiting.add(pending);
+        loop.signal();
+    }
+
+    long shed() {
+        return waiting.shed();
+    }
+
+    /** A lone append leaves at once. Then it rests, or bundles would shrink to a few appends. */
+    private long step() {
+        if (waiting.isEmpty() && uplink.isEmpty()) return Loop.UNTIL_SIGNALLED;
+        long beganNanos = workers.env().nanoTime();
+
+        List<PendingAppend> bundle = waiting.take(window.hasRoom() ? bundleBytes : 0, beganNanos);
+        boolean isFull = bundle.size() >= FrontQueue.MOST_APPENDS || PendingAppend.weightOf(bundle) >= bundleBytes;
+        if (isFull && helpers.tryAcquire()) workers.checks().execute(() -> help(bundle));
+        else if (!bundle.isEmpty()) resolve(bundle);
+
+        if (uplink.ship() || isFull) return Loop.AGAIN;
+        long restNanos = intervalNanos * (bundle.size() >= BUSY_APPENDS ? 2 : 1);
+        return Math.max(Loop.AGAIN, restNanos - (workers.env().nanoTime() - beganNanos));
+    }
+
+    private void help(List<PendingAppend> bundle) {
         try {
-            resolveFromMemory(pending);
-        } catch (OutOfTimeException miss) {
-            if (!Findings.areQuickToGather(pending.group) || state.readiness().defersToOthers()) onward.accept(pending);
-            else if (!workers.coldLookUps().offer(miss, pending.caller, new Cold(this, pending)))
-                resolveInPool(
-                        pending,
-                        pending.caller.forAtMost(
-                                ColdLookUps.LONGEST_WAIT, workers.env().nanoTime()));
+            resolve(bundle);
+        } finally {
+            helpers.release();
         }
     }
 
-    private record Cold(Front front, PendingAppend pending) implements ColdLookUps.Request {
-        @Override
-        public void tryAgain() {
-            front.resolveFromMemory(pending);
+    private void resolve(List<PendingAppend> bundle) {
+        Destination to = leads.getAsBoolean() ? own : uplink;
+        bundle.removeIf(pending -> !to.admits(pending));
+        if (!(state.indexed().current() instanceof IndexView view && to.rulesFor(view) instanceof RuleSet rules)) {
+            bundle.forEach(to::takeUnresolved);
+            return;
         }
 
-        @Override
-        public void goToPool(Caller hurried) {
-            if (hurried.nanosLeft(front.workers.env().nanoTime()) > 0) front.resolveInPool(pending, hurried);
-            else front.onward.accept(pending);
+        var index =
+                new BundleLookUp(state, workers, view, view.head(), view.end().closedKeys(), rules);
+        List<Lookup> warm = new ArrayList<>(bundle.size());
+        List<Lookup> cold = new ArrayList<>();
+        for (PendingAppend pending : bundle) {
+            if (!pending.isSmall() || pending.ruleChange != null) {
+                to.takeUnresolved(pending);
+                continue;
+            }
+            var lookup = new Lookup(pending, index.find(pending.group, pending.caller));
+            if (!lookup.findings.isDone()) cold.add(lookup);
+            else if (findingsOf(lookup) == null) to.takeUnresolved(pending);
+            else warm.add(lookup);
         }
+
+        ChainHead head = view.end().chain();
+        if (!cold.isEmpty()) passOnCold(cold, head, to);
+        if (!warm.isEmpty()) passOnWarm(warm, head, to);
     }
 
-    /** @throws OutOfTimeException if it needs the disk, and then it has not been passed on */
-    private void resolveFromMemory(PendingAppend pending) {
-        try {
-            if (pending.isSmall() && consensus.role() != NodeStatus.Role.REPLICA && !isIndexDisputed.getAsBoolean())
-                workers.env()
-                        .briefly(() -> gather(pending, state.indexed().view().withoutFileReads()));
-        } catch (OutOfTimeException needsTheDisk) {
-            throw needsTheDisk;
-        } catch (RuntimeException failure) {
-            // The leader's index may be sound, and its heap larger.
-            workers.failures().explain(failure);
+    private void passOnWarm(List<Lookup> warm, ChainHead head, Destination to) {
+        if (!to.wantsWitness(false)) {
+            passOn(warm, Note.none(warm.size()), head, to);
+            return;
         }
-        onward.accept(pending);
+        List<PendingAppend> appends = appendsOf(warm);
+        Runnable giveBack = window.take(PendingAppend.weightOf(appends));
+        workers.orFatal(witnesses.ask(appends, head).thenAccept(notes -> {
+            passOn(warm, notes, head, to);
+            giveBack.run();
+        }));
     }
 
-    /** Findings that come too late are as true as any, whether or not they still catch the bundle. */
-    private void resolveInPool(PendingAppend pending, Caller hurried) {
-        var gathered = workers.resolves()
-                .submit(hurried, () -> gather(pending, state.indexed().view()), pending.hadTurn);
-        workers.deadlines()
-                .limit(gathered, hurried.deadlineNanos(), Unavailable::timedOut)
-                .handle((_, _) -> {
-                    onward.accept(pending);
-                    return pending;
-                });
+    /** They take no room in the window yet, so that a slow disk holds up only those that need it. */
+    private void passOnCold(List<Lookup> cold, ChainHead head, Destination to) {
+        var notes = to.wantsWitness(true)
+                ? witnesses.ask(appendsOf(cold), head)
+                : CompletableFuture.completedFuture(Note.none(cold.size()));
+        workers.orFatal(
+                CompletableFuture.allOf(cold.stream().map(Lookup::findings).toArray(CompletableFuture<?>[]::new))
+                        .thenAcceptBoth(notes, (_, heard) -> passOn(cold, heard, head, to)));
     }
 
-    private static PendingAppend gather(PendingAppend pending, IndexView view) {
-        if (!Findings.mayBeHandedOn(pending.group, view.end().rules())) return pending;
-        Findings findings = new Findings(pending.group, _ -> {}, new ChargedGrant(pending.caller.charge()))
-                .advance(new IndexHistory(view), view.end().rules());
-        if (!findings.canBeHandedOn()) return pending;
+    private static void passOn(List<Lookup> done, List<@Nullable Note> notes, ChainHead head, Destination to) {
+        List<Destination.Found> resolved = new ArrayList<>(done.size());
+        for (int i = 0; i < done.size(); i++) {
+            PendingAppend pending = done.get(i).pending;
+            if (findingsOf(done.get(i)) instanceof Findings findings)
+                resolved.add(new Destination.Found(pending, findings, head.hash(), notes.get(i)));
+            else to.takeUnresolved(pending);
+        }
+        if (!resolved.isEmpty()) to.takeResolved(resolved);
+    }
 
-        byte[] counts = findings.countsToBytes();
-        if (counts.length <= MOST_COUNT_BYTES)
-            pending.handedOn = new Forwarded.Resolved(view.end().chain().hash(), ByteBuffer.wrap(counts));
-        return pending;
+    /** Null unless they are all that the serial step will need. */
+    private static @Nullable Findings findingsOf(Lookup done) {
+        return done.findings.getNow(null) instanceof Findings found && found.areComplete() ? found : null;
+    }
+
+    private static List<PendingAppend> appendsOf(List<Lookup> lookups) {
+        return lookups.stream().map(Lookup::pending).toList();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
     }
 }

@@ -2,7 +2,6 @@ package io.kestrel.node.commit;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kestrel.consensus.peer.Peers;
-import io.kestrel.model.AppendResult;
 import io.kestrel.model.Limits;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
@@ -14,6 +13,8 @@ import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.bundle.Note;
+import io.kestrel.node.bundle.WitnessedBundle;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.AdminWire;
@@ -22,81 +23,207 @@ import io.kestrel.protocol.Wire;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Takes in the bundles of other nodes. A request that must wait does so in a fair queue, and not in the socket, where it could not be shed. */
-record Intake(Peers network, RemoteCallers callers, Receipts receipts, FrontChecks fronts, Workers workers) {
+/**
+ * Takes in the bundles of other nodes. The thread of a peer's connection serves all that peer's clients, so it only hands each bundle
+ * to the pool. Nothing waits in the socket, where it could not be refused.
+ */
+final class Intake {
+    /** Each front keeps to its window, so more than this can only come from nodes that have none. */
+    private static final int MOST_WINDOWS_WAITING = 8;
 
-    /** @param onward takes each request as if a client had brought it here */
-    void serve(int service, Consumer<PendingAppend> onward) {
-        network.serve(service, bytes -> take(Bundle.decode(bytes), service == PeerServices.RELAYED_BUNDLE, onward));
+    private final RemoteCallers callers;
+    private final Replies replies;
+    private final Claims claims;
+    private final LongSupplier queuedBytes;
+    private final Consumer<List<PendingAppend>> takeClaimed;
+    private final Consumer<PendingAppend> takeUnresolved;
+    private final Workers workers;
+    private final long mostWaitingBytes;
+    private final AtomicLong packedBytes = new AtomicLong();
+
+    /** Says whose findings count. */
+    interface Claims {
+        boolean isAnotherVoter(String front);
+
+        /** Null if these count for nothing. */
+        AppendState.@Nullable Claimed claimOf(String front, Forwarded.Resolved found, @Nullable Note note);
     }
 
-    private CompletableFuture<byte[]> take(Bundle bundle, boolean isRelayed, Consumer<PendingAppend> onward) {
-        Receipts.Receipt receipt = receipts.open(bundle.requests().size());
-        boolean isFromVoter = !isRelayed && fronts.isVoter(bundle.front());
+    /**
+     * @param queuedBytes of the bundles that wait for the serial step
+     * @param takeUnresolved takes an append as if a client had brought it here
+     */
+    Intake(
+            CommitTuning tuning,
+            RemoteCallers callers,
+            Replies replies,
+            Claims claims,
+            LongSupplier queuedBytes,
+            Consumer<List<PendingAppend>> takeClaimed,
+            Consumer<PendingAppend> takeUnresolved,
+            Workers workers) {
+        this.callers = callers;
+        this.replies = replies;
+        this.claims = claims;
+        this.queuedBytes = queuedBytes;
+        this.takeClaimed = takeClaimed;
+        this.takeUnresolved = takeUnresolved;
+        this.workers = workers;
+        this.mostWaitingBytes = MOST_WINDOWS_WAITING * tuning.frontWindowBytes();
+    }
+
+    void serve(Peers network) {
+        network.serve(PeerServices.BUNDLE, bytes -> take(WitnessedBundle.withoutNotes(Bundle.decode(bytes)), false));
+        network.serve(PeerServices.WITNESSED_BUNDLE, bytes -> take(WitnessedBundle.decode(bytes), false));
+        network.serve(
+                PeerServices.RELAYED_BUNDLE, bytes -> take(WitnessedBundle.withoutNotes(Bundle.decode(bytes)), true));
+    }
+
+    private CompletableFuture<byte[]> take(WitnessedBundle sent, boolean isRelayed) {
+        List<Forwarded> requests = sent.bundle().requests();
         long nowNanos = workers.env().nanoTime();
+        Replies.Reply reply = replies.open(requests.size());
+        CompletableFuture<byte[]> verdicts = reply.next();
+        var arrival = new Arrival(requests.size(), isRelayed, callers, reply, nowNanos);
 
-        for (int i = 0; i < bundle.requests().size(); i++) {
-            int number = i;
-            Forwarded request = bundle.requests().get(number);
-            Caller caller = callers.open(request, nowNanos);
-            // Resolving may take long, and the thread of a peer's connection serves all that peer's clients.
-            Consumer<PendingAppend> next = isFromVoter && request.findings() instanceof Forwarded.Resolved findings
-                    ? pending -> fronts.takeClaim(pending, bundle.front(), findings, onward)
-                    : pending -> pending.takeTurn(workers.resolves(), onward);
-            take(request, caller, next).thenAccept(answers -> receipt.add(number, answers, caller.charge()));
+        boolean hasRoom = packedBytes.get() + queuedBytes.getAsLong() < mostWaitingBytes;
+        long smallBytes = 0;
+        for (int place = 0; place < requests.size(); place++) {
+            Forwarded request = requests.get(place);
+            if (isLarge(request)) takeLarge(arrival, place, request, nowNanos);
+            else if (hasRoom) smallBytes += request.sizeBytes() + PendingAppend.OVERHEAD_BYTES;
+            else arrival.refuse(place, Unavailable.overloaded(), Charge.NONE);
         }
-        return receipt.next();
+
+        long bytes = smallBytes;
+        if (bytes == 0) {
+            endUnpacking(arrival, List.of());
+            return verdicts;
+        }
+        packedBytes.addAndGet(bytes);
+        workers.checks().execute(() -> {
+            packedBytes.addAndGet(-bytes);
+            unpack(arrival, sent, nowNanos);
+        });
+        return verdicts;
     }
 
-    /** It never fails. One refusal stands for every member. */
-    private CompletableFuture<List<AppendResult>> take(Forwarded request, Caller caller, Consumer<PendingAppend> next) {
+    private void unpack(Arrival arrival, WitnessedBundle sent, long arrivedNanos) {
+        String front = sent.bundle().front();
+        List<Forwarded> requests = sent.bundle().requests();
+        boolean findingsCount = !arrival.isRelayed() && claims.isAnotherVoter(front);
+        long waitedNanos = workers.env().nanoTime() - arrivedNanos;
+
+        List<PendingAppend> claimed = new ArrayList<>(requests.size());
+        for (int place = 0; place < requests.size(); place++) {
+            Forwarded request = requests.get(place);
+            if (isLarge(request)) continue;
+            if (request.nanosLeft() <= waitedNanos) {
+                arrival.refuse(place, Unavailable.timedOut(), Charge.NONE);
+            } else if (findingsCount
+                    && request.kind() != Forwarded.Kind.RULE_CHANGE
+                    && request.findings() instanceof Forwarded.Resolved found
+                    && claims.claimOf(front, found, sent.notes().get(place)) instanceof AppendState.Claimed claim) {
+                unpackClaimed(arrival, place, request, claim, arrivedNanos, claimed);
+            } else if (charge(arrival, place, request, arrivedNanos) instanceof Caller caller) {
+                unpackAlone(arrival, place, request, caller, arrivedNanos);
+            }
+        }
+        endUnpacking(arrival, claimed);
+        if (!claimed.isEmpty()) takeClaimed.accept(claimed);
+    }
+
+    private void endUnpacking(Arrival arrival, List<PendingAppend> claimed) {
+        arrival.unpacked(claimed);
+        workers.deadlines().watch(arrival);
+    }
+
+    private void unpackClaimed(
+            Arrival arrival,
+            int place,
+            Forwarded request,
+            AppendState.Claimed claim,
+            long arrivedNanos,
+            List<PendingAppend> claimed) {
+        FlatGroup group;
+        try {
+            group = read(request.body(), request.kind() == Forwarded.Kind.APPEND);
+        } catch (RuntimeException _) {
+            arrival.refuse(place, Unavailable.garbled(), Charge.NONE);
+            return;
+        }
+        Charge shared = arrival.sharedChargeOf(request.client() & ~Caller.CONNECTION_MASK);
+        var pending = new PendingAppend(group, callerOf(request, shared, arrivedNanos), arrivedNanos);
+        pending.timeBy(workers.stages());
+        pending.moveTo(claim);
+        arrival.add(place, pending, true);
+        if (pending.isSmall()) claimed.add(pending);
+        else if (pending.leaveBundle() && pending.moveTo(AppendState.UNRESOLVED)) takeUnresolved.accept(pending);
+    }
+
+    /** Laying it out takes long, so it waits for that in the fair pool. */
+    private void takeLarge(Arrival arrival, int place, Forwarded request, long arrivedNanos) {
+        if (!(charge(arrival, place, request, arrivedNanos) instanceof Caller caller)) return;
+        var _ = workers.resolves()
+                .submit(caller, () -> unpackAlone(arrival, place, request, caller, arrivedNanos))
+                .exceptionally(_ -> {
+                    arrival.refuse(place, Unavailable.overloaded(), caller.charge());
+                    return false;
+                });
+    }
+
+    /** Null if it has been refused. */
+    private @Nullable Caller charge(Arrival arrival, int place, Forwarded request, long arrivedNanos) {
         int length = request.body().remaining();
-        if (!HeapLimits.hasRoomFor(length)) return refuse(HeapLimits.tooSmall());
-        if (!caller.charge().tryGrow(Charge.ofRequest(length, 0))) return refuse(Unavailable.overloaded());
-        if (length <= Uplink.BUNDLE_BYTES) return accept(request, caller, next);
-
-        return workers.resolves()
-                .submit(caller, () -> accept(request, caller, pending -> pending.duringTurn(next)))
-                .exceptionally(_ -> refuse(Unavailable.overloaded()))
-                .thenCompose(Function.identity());
+        Caller caller = callers.open(callerOf(request, Charge.NONE, arrivedNanos));
+        if (!HeapLimits.hasRoomFor(length)) arrival.refuse(place, HeapLimits.tooSmall(), caller.charge());
+        else if (caller.charge().tryGrow(Charge.ofRequest(length, 0))) return caller;
+        else arrival.refuse(place, Unavailable.overloaded(), caller.charge());
+        return null;
     }
 
-    private CompletableFuture<List<AppendResult>> accept(
-            Forwarded request, Caller caller, Consumer<PendingAppend> next) {
+    /** Returns false if it has been refused. */
+    private boolean unpackAlone(Arrival arrival, int place, Forwarded request, Caller caller, long arrivedNanos) {
         PendingAppend pending;
         try {
             pending = request.kind() == Forwarded.Kind.RULE_CHANGE
-                    ? new PendingAppend(
-                            decodeRuleChange(request.body()),
-                            caller,
-                            workers.env().nanoTime())
+                    ? new PendingAppend(decodeRuleChange(request.body()), caller, arrivedNanos)
                     : new PendingAppend(
                             layOut(
                                     request.body(),
                                     request.kind() == Forwarded.Kind.APPEND,
                                     bytes -> growTo(caller.charge(), bytes)),
                             caller,
-                            workers.env().nanoTime());
+                            arrivedNanos);
         } catch (UnavailableException noRoom) {
-            return refuse(noRoom);
+            arrival.refuse(place, noRoom, caller.charge());
+            return false;
         } catch (IOException | RuntimeException _) {
-            return refuse(Unavailable.garbled());
+            arrival.refuse(place, Unavailable.garbled(), caller.charge());
+            return false;
         }
-
         pending.timeBy(workers.stages());
-        callers.watch(pending);
-        try {
-            next.accept(pending);
-        } catch (RuntimeException failure) {
-            pending.giveUp(workers.failures().explain(failure));
-        }
-        return pending.answer;
+        arrival.add(place, pending, false);
+        takeUnresolved.accept(pending);
+        return true;
+    }
+
+    private static boolean isLarge(Forwarded request) {
+        return request.body().remaining() > Uplink.BUNDLE_BYTES;
+    }
+
+    private static Caller callerOf(Forwarded request, Charge charge, long arrivedNanos) {
+        return new Caller(
+                request.client(), arrivedNanos + request.nanosLeft(), charge, request.writer(), request.order());
     }
 
     /** A large one is counted first, since every thread of the pool may be laying out one that takes many times its bytes. */
@@ -129,9 +256,5 @@ record Intake(Peers network, RemoteCallers callers, Receipts receipts, FrontChec
         RuleChange change = RuleWire.fromWire(AdminWire.RuleChange.parseFrom(in));
         Limits.validate(change);
         return change;
-    }
-
-    private static CompletableFuture<List<AppendResult>> refuse(UnavailableException why) {
-        return CompletableFuture.completedFuture(List.of(why.asRefusal()));
     }
 }

@@ -44,16 +44,16 @@ final class LargeAppendLimiter {
         this.onward = onward;
     }
 
-    /** Sends a small append on at once, and a large one in its turn. */
-    void pass(PendingAppend pending) {
-        if (isLarge(pending)) {
-            join(pending);
-            pending.whenItLeavesPipeline(() -> withdraw(pending));
-            release();
-        } else {
+    /** Returns false for a small append. A large one goes onward when there is room, which may be now. */
+    boolean holds(PendingAppend pending) {
+        if (!isLarge(pending)) {
             if (!sawSmall) sawSmall = true;
-            onward.accept(pending);
+            return false;
         }
+        join(pending);
+        pending.whenItLeavesPipeline(() -> withdraw(pending));
+        release();
+        return true;
     }
 
     /** A crowd's groups are not large for having many members: a loser must reach its line quickly. */
@@ -85,7 +85,7 @@ final class LargeAppendLimiter {
         /** An append with a costly condition is not yet on the way to the log, and may not be for an hour. */
         @Override
         public boolean isOver(long nowNanos) {
-            if (pending.isBeingCounted && nowNanos - takenNanos > LONGEST_COUNT_NANOS) free();
+            if (pending.state() instanceof AppendState.Counting && nowNanos - takenNanos > LONGEST_COUNT_NANOS) free();
             return pending.isAnswered() || !isTaken.get();
         }
 

@@ -1,5 +1,7 @@
 package io.kestrel.node.commit;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Group;
@@ -9,95 +11,74 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
-import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.followup.AmountWatches;
 import io.kestrel.node.work.AppendStages;
 import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Deadlines;
-import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.Findings;
-import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
-/** A group on its way to an answer. It knows the one thing that decides between Refused and Unknown. */
+/** A group on its way to an answer. One thread at a time moves it on, while any may give it up. */
 final class PendingAppend implements Deadlines.Watched {
     /** The answer needs time to travel back. */
     private static final long MOST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     static final int OVERHEAD_BYTES = 1024;
+
     /** Each may cost the serial step a look into the window. */
     private static final int QUERY_FIELD_BYTES = 48;
-    /** Larger appends are resolved in the leader's pool, so that they cannot hold up an event loop. */
-    private static final int MOST_SMALL_BYTES = 16 << 10;
 
-    private static final Runnable NOTHING = PendingAppend::nothing;
+    /** A larger append is resolved alone, so that it cannot hold up a bundle. */
+    static final int MOST_SMALL_BYTES = 16 << 10;
 
-    private static final CompletableFuture<Boolean> NONE_ASKED = CompletableFuture.completedFuture(false);
+    private static final AtomicReferenceFieldUpdater<PendingAppend, AppendState> STATE =
+            AtomicReferenceFieldUpdater.newUpdater(PendingAppend.class, AppendState.class, "state");
 
-    private enum Stage {
-        WAITING,
-        REFUSED,
-        MAY_COMMIT
+    /** The bundle that has brought it to this node. */
+    interface Source {
+        /** Whether a read replica has sent it. */
+        boolean isRelayed();
+
+        /** Gives it a charge of its own, if it shares one. Returns false if its client has no room for that. */
+        boolean separate(int place);
     }
 
     final FlatGroup group;
+
     /** Made if, and only if, this request is the one that closes its key. */
     final @Nullable RuleChange ruleChange;
 
-    final Caller caller;
     final int weightBytes;
 
     final CompletableFuture<List<AppendResult>> answer = new CompletableFuture<>();
 
-    /** On a follower: what its own index says, for the leader. */
-    Forwarded.@Nullable Resolved handedOn;
-
-    /** On the leader: what a front's index says, until that has been compared. */
-    FrontChecks.@Nullable Claim claim;
-
-    /** That front, if the leader's index says otherwise. */
-    @Nullable
-    String dissenter;
-
-    /** Whether its findings may be judged: a second index agrees with all that they have from the first, or there is none to ask. */
-    boolean isConfirmed;
-
-    /** The last one that another voter was asked for. */
-    volatile CompletableFuture<Boolean> confirmation = NONE_ASKED;
+    /** Its charge is replaced when it leaves its bundle. */
+    volatile Caller caller;
 
     /** On the leader, for a rule that is set without force: it has been open since before the pending follow-ups were checked. */
     AmountWatches.@Nullable Watch amountWatch;
 
-    /** While it is in the {@link Inbox}. */
-    boolean countsTowardsShare;
-
-    /** Whether it has waited in the fair queue already. */
-    volatile boolean hadTurn;
-
-    /** Whether a thread of the pool is counting its clauses and balances just now. */
-    volatile boolean isBeingCounted;
-
     private final long giveUpNanos;
-    private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.WAITING);
-    /** Null once it has left. */
-    private final AtomicReference<@Nullable Runnable> onLeftPipeline = new AtomicReference<>(NOTHING);
+    private volatile AppendState state = AppendState.UNRESOLVED;
 
-    private volatile @Nullable List<AppendResult> settled;
-    private @Nullable Findings findings;
-    private volatile @Nullable Waitlist waitlist;
+    /** Null for most. It completes once the append is settled or answered. */
+    private volatile @Nullable CompletableFuture<Boolean> leftPipeline;
+
+    private @Nullable Findings findingsAlone;
     private long reasonBytes;
-    /** Set before any other thread has this append. */
+
+    // Set before any other thread has this append.
     private AppendStages.@Nullable Trace trace;
-    /** Only the thread that sets it can find itself here, so it need not be volatile. */
-    private @Nullable Thread turnThread;
+    private @Nullable Source source;
+    private int place;
 
     PendingAppend(FlatGroup group, Caller caller, long nowNanos) {
         this(group, null, caller, nowNanos);
@@ -110,10 +91,8 @@ final class PendingAppend implements Deadlines.Watched {
 
     private PendingAppend(FlatGroup group, @Nullable RuleChange ruleChange, Caller caller, long nowNanos) {
         this.ruleChange = ruleChange;
-
         this.group = group;
         this.caller = caller;
-
         this.weightBytes = estimateBytes(group)
                 + estimateBytes(ruleChange)
                 + caller.writer().length() * group.eventCount();
@@ -129,53 +108,49 @@ final class PendingAppend implements Deadlines.Watched {
         if (trace != null) trace.enter(next);
     }
 
-    Findings findings() {
-        if (findings == null) findings = new Findings(group, this::reserveRoomFor, new ChargedGrant(caller.charge()));
-        return findings;
+    void cameIn(Source bundle, int placeInIt) {
+        source = bundle;
+        place = placeInIt;
     }
 
-    /** Its findings are on this list, or were refused by it. */
-    void onWaitlist(Waitlist joined) {
-        waitlist = joined;
-        if (onLeftPipeline.get() == null) leaveWaitlist();
+    boolean isRelayed() {
+        return source != null && source.isRelayed();
     }
 
-    /** Its findings are this thread's from here on. */
-    void leaveWaitlist() {
-        if (!(waitlist instanceof Waitlist joined)) return;
-        joined.remove(findings());
-        waitlist = null;
+    /** An append passes up the tree, and then between voters at most once, so it cannot go round in circles. */
+    boolean mayBeSentOn() {
+        return source == null || source.isRelayed();
     }
 
-    /** Goes on in a thread of the fair queue, which may be this one. */
-    void takeTurn(FairPool pool, Consumer<PendingAppend> steps) {
-        if (isInItsTurn()) {
-            steps.accept(this);
-            return;
+    /** For one that is about to wait for longer than its bundle will. Returns false if it had to be given up instead. */
+    boolean leaveBundle() {
+        if (source == null || source.separate(place)) return true;
+        giveUp(Unavailable.overloaded());
+        return false;
+    }
+
+    AppendState state() {
+        return state;
+    }
+
+    /** Returns false if it has been answered meanwhile, and then it must go no further. */
+    boolean moveTo(AppendState next) {
+        AppendState now = state;
+        if (now instanceof AppendState.Answered) return false;
+        check(now.leadsTo(next), "an append has skipped a step, or gone back after it may have committed");
+        if (!STATE.compareAndSet(this, now, next)) {
+            check(isAnswered(), "two threads have one append");
+            return false;
         }
-        // Not whenComplete, which would wrap each refusal in an exception with a stack trace.
-        pool.submit(caller, () -> duringTurn(steps), hadTurn).exceptionally(failure -> {
-            giveUp((UnavailableException) failure);
-            return this;
-        });
+        now.leaveFor(next);
+        return true;
     }
 
-    /** For a thread of the fair queue that has been given to this append. */
-    PendingAppend duringTurn(Consumer<PendingAppend> steps) {
-        hadTurn = true;
-        turnThread = Thread.currentThread();
-        try {
-            steps.accept(this);
-            return this;
-        } finally {
-            // The steps may have passed it to a further turn already.
-            if (isInItsTurn()) turnThread = null;
-        }
-    }
-
-    /** Whether this thread may wait for the disk on its behalf. */
-    boolean isInItsTurn() {
-        return Thread.currentThread().equals(turnThread);
+    /** For the {@link Resolver}, whose attempts go on from one another. It must have left its bundle. */
+    Findings findingsAlone() {
+        if (findingsAlone == null)
+            findingsAlone = new Findings(group, this::reserveRoomFor, new ChargedGrant(caller.charge()));
+        return findingsAlone;
     }
 
     /** Its first member's. */
@@ -201,47 +176,39 @@ final class PendingAppend implements Deadlines.Watched {
         reasonBytes = total;
     }
 
-    /** From here on it may reach the log. Returns false if it was refused first, and then it must go no further. */
-    boolean letGo() {
-        return stage.compareAndSet(Stage.WAITING, Stage.MAY_COMMIT);
-    }
-
-    /** Refused if that is still true, and otherwise Unknown. */
+    /** Refused if that is still true, and otherwise Unknown, unless it is settled. */
     void giveUp(UnavailableException why) {
-        if (stage.compareAndSet(Stage.WAITING, Stage.REFUSED)) {
-            completeAll(why.asRefusal());
-        } else if (stage.get() == Stage.MAY_COMMIT) {
-            complete(
-                    settled instanceof List<AppendResult> known
-                            ? known
-                            : Collections.nCopies(
-                                    group.members(),
-                                    new Unknown(why.getMessage()
-                                            + "; send the same request with the same key to settle it")));
-        }
+        AppendState last = end();
+        if (last instanceof AppendState.Answered) return;
+        if (last instanceof AppendState.Settled(List<AppendResult> known)) answer.complete(known);
+        else if (!last.mayCommit()) answer.complete(forEveryMember(why.asRefusal()));
+        else
+            answer.complete(forEveryMember(
+                    new Unknown(why.getMessage() + "; send the same request with the same key to settle it")));
     }
 
-    /** These answers are final, but they are held back. Whatever happens now, they are what the caller gets. */
+    /** These answers are final, but they are held back. */
     void settle(List<AppendResult> answers) {
-        settled = answers;
-        leavePipeline();
+        if (moveTo(new AppendState.Settled(answers))) leavePipeline();
     }
 
     void complete(List<AppendResult> answers) {
-        leavePipeline();
-        if (trace != null) trace.end();
-        answer.complete(answers);
+        if (!(end() instanceof AppendState.Answered)) answer.complete(answers);
     }
 
     void completeAll(AppendResult forEveryMember) {
-        complete(Collections.nCopies(group.members(), forEveryMember));
+        complete(forEveryMember(forEveryMember));
     }
 
-    /** Runs it at once if it has left already. */
+    /** Runs it once the append is settled or answered, which may be now. */
     void whenItLeavesPipeline(Runnable action) {
-        Runnable earlier = onLeftPipeline.getAndUpdate(
-                others -> others == null ? null : others.equals(NOTHING) ? action : both(others, action));
-        if (earlier == null) action.run();
+        CompletableFuture<Boolean> left;
+        synchronized (this) {
+            left = Objects.requireNonNullElseGet(leftPipeline, CompletableFuture::new);
+            leftPipeline = left;
+        }
+        var _ = left.thenRun(action);
+        if (isAnswered() || state instanceof AppendState.Settled) leavePipeline();
     }
 
     long giveUpNanos() {
@@ -249,7 +216,7 @@ final class PendingAppend implements Deadlines.Watched {
     }
 
     boolean isAnswered() {
-        return answer.isDone();
+        return state instanceof AppendState.Answered;
     }
 
     @Override
@@ -258,19 +225,27 @@ final class PendingAppend implements Deadlines.Watched {
         return isAnswered();
     }
 
-    private void leavePipeline() {
-        Runnable action = onLeftPipeline.getAndSet(null);
-        leaveWaitlist();
-        if (action != null) action.run();
+    static long weightOf(List<PendingAppend> appends) {
+        long bytes = 0;
+        for (int i = 0; i < appends.size(); i++) bytes += appends.get(i).weightBytes;
+        return bytes;
     }
 
-    private static void nothing() {}
+    /** Returns the state that it had. Whoever ends it gives the answer. */
+    private AppendState end() {
+        AppendState last = STATE.getAndSet(this, AppendState.ANSWERED);
+        last.leaveFor(AppendState.ANSWERED);
+        leavePipeline();
+        if (trace != null) trace.end();
+        return last;
+    }
 
-    private static Runnable both(Runnable first, Runnable second) {
-        return () -> {
-            first.run();
-            second.run();
-        };
+    private void leavePipeline() {
+        if (leftPipeline instanceof CompletableFuture<Boolean> left) left.complete(true);
+    }
+
+    private List<AppendResult> forEveryMember(AppendResult result) {
+        return Collections.nCopies(group.members(), result);
     }
 
     private static int estimateBytes(FlatGroup group) {

@@ -5,7 +5,6 @@ import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
-import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.work.Deadlines;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -36,11 +35,10 @@ final class RemoteCallers {
     private final Map<Integer, List<MemoryAccount.Share>> sharesByToken = new ConcurrentHashMap<>();
 
     private final Set<Long> justGone = ConcurrentHashMap.newKeySet();
-    private final Deadlines deadlines;
 
     RemoteCallers(Peers network, MemoryAccount memory, Deadlines deadlines) {
         this.memory = memory;
-        this.deadlines = deadlines;
+
         network.serve(PeerServices.CALLER_GONE, request -> {
             long client = ByteBuffer.wrap(request).getLong();
             if (justGone.add(client)) deadlines.after(PATIENT, () -> justGone.remove(client));
@@ -59,31 +57,30 @@ final class RemoteCallers {
     }
 
     /** Its charge is for nothing yet. */
-    Caller open(Forwarded request, long nowNanos) {
-        return open(new Caller(
-                request.client(), nowNanos + request.nanosLeft(), Charge.NONE, request.writer(), request.order()));
-    }
-
     Caller open(Caller sender) {
-        return sender.holding(shareOf(sender).open());
+        return sender.holding(sharesOf(sender.token())
+                .get(Math.floorMod(sender.client(), SHARES))
+                .open());
     }
 
-    /** Ends its work at its deadline, or once its client has gone. */
-    void watch(PendingAppend pending) {
-        deadlines.watch(nowNanos -> {
-            if (!justGone.isEmpty() && justGone.contains(pending.caller.client()))
-                pending.caller.charge().abandon();
-            return pending.isOver(nowNanos);
-        });
+    /** For all that token's appends in one bundle. A share of their own keeps one full connection from having them refused. */
+    Charge openShared(long token) {
+        return sharesOf(token).getLast().open();
     }
 
-    private MemoryAccount.Share shareOf(Caller sender) {
-        return sharesByToken
-                .computeIfAbsent(
-                        Math.floorMod(sender.token(), TOKENS),
-                        _ -> Stream.generate(memory.newGroup(true)::newShare)
-                                .limit(SHARES)
-                                .toList())
-                .get(Math.floorMod(sender.client(), SHARES));
+    boolean haveSomeGone() {
+        return !justGone.isEmpty();
+    }
+
+    boolean hasGone(Caller caller) {
+        return justGone.contains(caller.client());
+    }
+
+    private List<MemoryAccount.Share> sharesOf(long token) {
+        return sharesByToken.computeIfAbsent(
+                Math.floorMod(token, TOKENS),
+                _ -> Stream.generate(memory.newGroup(true)::newShare)
+                        .limit(SHARES + 1)
+                        .toList());
     }
 }

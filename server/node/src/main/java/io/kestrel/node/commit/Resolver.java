@@ -1,7 +1,6 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.index.api.IndexView;
-import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Invalid;
 import io.kestrel.model.AppendResult.Refused;
@@ -18,7 +17,6 @@ import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.AppendStages.Stage;
-import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
 import io.kestrel.node.work.NodeEnvironment;
@@ -27,15 +25,20 @@ import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.CheckProgress;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
+import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.flat.Decoded;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the leader's index about an append's keys, clauses and balances, and has the findings confirmed: by those that a front has
- * sent, or else by asking another voter. Only this step may read the disk.
+ * On the leader, resolves the appends that no bundle could carry, each alone in the fair pool, and has the other voters polled about
+ * its findings. They are large or costly, have a key that is used up, have findings that went stale, or two indexes differ on them.
  */
 final class Resolver {
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -46,13 +49,29 @@ final class Resolver {
     private final AppliedLog applied;
     private final ReadIndex readIndex;
     private final FairPool pool;
-    private final ColdLookUps coldLookUps;
+
     private final Failures failures;
     private final CommitLoop commitLoop;
     private final UnfinishedChecks unfinished;
-    private final FrontChecks fronts;
+
     private final CrossCheck crossCheck;
     private final ResentChecks resent;
+
+    private static final CompletableFuture<Boolean> NO_POLL = CompletableFuture.completedFuture(false);
+
+    private final LongAdder alone = new LongAdder();
+    private final LongAdder sentBack = new LongAdder();
+
+    /**
+     * @param dissenter a voter whose index is known to differ from this node's on the append
+     * @param hasBegun whether the pool has worked on it before
+     * @param headIsConfirmed whether a majority has confirmed this leader since the append came
+     */
+    private record Job(PendingAppend pending, @Nullable String dissenter, boolean hasBegun, boolean headIsConfirmed) {
+        Job again(boolean isConfirmedNow) {
+            return new Job(pending, dissenter, true, isConfirmedNow);
+        }
+    }
 
     Resolver(
             LocalState state,
@@ -60,147 +79,91 @@ final class Resolver {
             Workers workers,
             CommitLoop commitLoop,
             UnfinishedChecks unfinished,
-            FrontChecks fronts,
             CrossCheck crossCheck) {
         this.env = workers.env();
         this.indexed = state.indexed();
         this.applied = state.applied();
         this.unfinished = unfinished;
-        this.fronts = fronts;
+
         this.resent = new ResentChecks(env);
         this.crossCheck = crossCheck;
         this.readIndex = readIndex;
         this.pool = workers.resolves();
-        this.coldLookUps = workers.coldLookUps();
+
         this.failures = workers.failures();
         this.commitLoop = commitLoop;
     }
 
-    /** Most appends need only memory, and are done on the spot. It blocks only in the turn that a forwarded append has. */
-    void resolve(PendingAppend pending) {
-        try {
-            if (isKeptOut(pending)) pending.giveUp(Unavailable.overloaded());
-            else if (!pending.isInItsTurn()) resolveWithoutBlocking(pending);
-            else if (needsMoreTime(pending)) resolveInPool(pending, false);
-            else resolveInTurn(pending, pending.caller, false);
-        } catch (OutOfTimeException miss) {
-            if (!coldLookUps.offer(miss, pending.caller, new Cold(this, pending))) resolveInPool(pending, false);
-        } catch (RuntimeException failure) {
-            giveUp(pending, failure);
-        }
+    Map<String, Object> details() {
+        return Map.of("resolvedAlone", alone.sum(), "sentBack", sentBack.sum());
     }
 
-    private void resolveWithoutBlocking(PendingAppend pending) {
-        if (commitLoop.isFullFor(pending) || !pending.isSmall()) resolveInPool(pending, false);
-        else passOn(pending, pending.caller, advanceBriefly(pending), false);
-    }
-
-    private record Cold(Resolver resolver, PendingAppend pending) implements ColdLookUps.Request {
-        @Override
-        public void tryAgain() {
-            try {
-                resolver.resolveWithoutBlocking(pending);
-            } catch (OutOfTimeException miss) {
-                throw miss;
-            } catch (RuntimeException failure) {
-                resolver.giveUp(pending, failure);
-            }
-        }
-
-        @Override
-        public void goToPool(Caller hurried) {
-            resolver.resolveInPool(pending, false);
-        }
+    /** @param dissenter a voter whose index is known to differ from this node's on it */
+    void resolve(PendingAppend pending, @Nullable String dissenter) {
+        alone.increment();
+        resolveInPool(new Job(pending, dissenter, false, false));
     }
 
     /** For findings that do not reach the sequencer's window, or were made under other rules. */
     void resolveAgain(PendingAppend pending) {
-        if (pending.isConfirmed && commitLoop.epochs().current() instanceof Epoch epoch)
-            epoch.waitlist.reservation.onSentBack(pending.findings());
-        advanceAgain(pending);
+        sentBack.increment();
+        if (pending.state() instanceof AppendState.Agreed agreed
+                && commitLoop.epochs().current() instanceof Epoch epoch)
+            epoch.waitlist.reservation.onSentBack(agreed.findings());
+        resolveInPool(new Job(pending, null, true, false));
     }
 
-    private void advanceAgain(PendingAppend pending) {
-        pending.timeAs(Stage.RESOLVE);
-        pending.isConfirmed = false;
-        pending.hadTurn = true;
-        resolveInPool(pending, false);
-    }
-
-    /** The same on the spot, if memory suffices, as it mostly does for the few events that have come since, and there is no other voter to ask. */
-    boolean tryToCatchUp(PendingAppend pending) {
-        try {
-            if (!pending.isSmall() || crossCheck.areNeeded()) return false;
-            advanceBriefly(pending);
-            pending.isConfirmed = true;
-            return true;
-        } catch (RuntimeException _) {
-            // The pool finishes the work, or meets the same failure and reports it.
-            return false;
-        }
-    }
-
-    /** @throws OutOfTimeException if it would hold up the event loop, as a file or a walk over much of the index's memory does */
-    private Findings advanceBriefly(PendingAppend pending) {
-        IndexView view = indexed.view().withoutFileReads();
-        return env.briefly(() -> fronts.confirm(pending, view)
-                ? pending.findings()
-                : pending.findings().advance(new IndexHistory(view), commitLoop.rules(view)));
-    }
-
-    private void passOn(PendingAppend pending, Caller checker, Findings findings, boolean headIsConfirmed) {
+    /** Returns the poll, if it has begun one. */
+    private CompletableFuture<Boolean> passOn(Job job, Caller checker, Findings findings) {
+        PendingAppend pending = job.pending;
         long furthestAfter = findings.furthestAfter();
         if (findings.isRepeat() || furthestAfter <= findings.asOf()) {
             if (!pending.isSmall()) findings.prepare();
-            offerOnceConfirmed(pending, checker);
-        } else if (furthestAfter <= applied.head().position()) {
-            resolveAfter(reach(furthestAfter, pending), pending, headIsConfirmed);
-        } else if (!headIsConfirmed) {
+            return poll(job, checker, findings);
+        }
+
+        if (furthestAfter <= applied.head().position()) {
+            resolveAfter(reach(furthestAfter, pending), job.again(job.headIsConfirmed));
+        } else if (!job.headIsConfirmed) {
             // The position may be real and this leader deposed, so only a confirmed head may call it invalid.
-            resolveAfter(readIndex.get(pending.caller).thenCompose(head -> reach(head, pending)), pending, true);
+            resolveAfter(readIndex.get(pending.caller).thenCompose(head -> reach(head, pending)), job.again(true));
         } else {
             pending.completeAll(beyondHead(pending.group, findings.asOf()));
         }
+        return NO_POLL;
     }
 
-    private void offerOnceConfirmed(PendingAppend pending, Caller checker) {
-        if (!pending.isConfirmed && !pending.hadTurn && !crossCheck.areNeeded()) pending.isConfirmed = true;
-        // Between epochs it waits in the inbox, and is sent back from there.
-        if (pending.isConfirmed || !(commitLoop.epochs().current() instanceof Epoch epoch)) {
-            offer(pending);
-            return;
+    /** Also for an append that has been refused meanwhile, so that the other voter's count is there for its resend. */
+    private CompletableFuture<Boolean> poll(Job job, Caller checker, Findings findings) {
+        PendingAppend pending = job.pending;
+        if (!(commitLoop.epochs().current() instanceof Epoch epoch)) {
+            commitLoop.offerAlone(pending);
+            return NO_POLL;
         }
+
         pending.timeAs(Stage.SECOND_INDEX);
-        var confirmed = crossCheck.confirm(pending.findings(), epoch.waitlist, checker, pending.dissenter);
-        pending.confirmation = confirmed;
-        pending.onWaitlist(epoch.waitlist);
-        var _ = confirmed.whenComplete((mayBeJudged, failure) -> {
-            if (failure != null) {
-                giveUp(pending, failure);
-            } else if (mayBeJudged) {
-                pending.isConfirmed = true;
-                offer(pending);
-            } else {
-                pending.leaveWaitlist();
-                if (epoch.hasEnded()) commitLoop.offer(pending);
-                else advanceAgain(pending);
-            }
+        var polled = crossCheck.confirm(findings, epoch.waitlist, checker, job.dissenter);
+        if (!pending.moveTo(new AppendState.Polled(findings, epoch.waitlist))) {
+            epoch.waitlist.remove(findings);
+            return polled;
+        }
+        var _ = polled.whenComplete((mayBeJudged, failure) -> {
+            if (failure != null) giveUp(pending, failure);
+            else if (mayBeJudged) offer(pending, findings, epoch.waitlist);
+            else if (!epoch.hasEnded()) resolveInPool(job.again(false));
+            else if (pending.moveTo(AppendState.UNRESOLVED)) commitLoop.offerAlone(pending);
         });
+        return polled;
     }
 
-    private void offer(PendingAppend pending) {
-        if (commitLoop.epochs().current() instanceof Epoch epoch && epoch.waitlist.reservation.isHeld()) {
+    private void offer(PendingAppend pending, Findings findings, Waitlist waitlist) {
+        if (waitlist.reservation.isHeld()) {
             var _ = pending.answer.thenAccept(answers -> {
-                if (isSettled(answers.getFirst())) epoch.waitlist.reservation.onJudged(pending.group);
+                if (isSettled(answers.getFirst())) waitlist.reservation.onJudged(pending.group);
             });
         }
-        if (isKeptOut(pending)) pending.giveUp(Unavailable.overloaded());
-        else commitLoop.offer(pending);
-    }
-
-    private boolean isKeptOut(PendingAppend pending) {
-        return commitLoop.epochs().current() instanceof Epoch epoch
-                && epoch.waitlist.reservation.keepsOut(pending.group);
+        if (commitLoop.epochs().keepOut(pending.group)) pending.giveUp(Unavailable.overloaded());
+        else if (pending.moveTo(new AppendState.Agreed(findings, waitlist))) commitLoop.offerAlone(pending);
     }
 
     private CompletableFuture<IndexView> reach(long position, PendingAppend pending) {
@@ -212,21 +175,21 @@ final class Resolver {
         return indexed.reach(head.position(), head.timestampMillis(), pending.caller.deadlineNanos());
     }
 
-    private void resolveAfter(CompletableFuture<?> ready, PendingAppend pending, boolean headIsConfirmed) {
-        pending.isConfirmed = false;
-        ready.whenComplete((_, failure) -> {
-            if (failure == null) resolveInPool(pending, headIsConfirmed);
-            else giveUp(pending, failure);
+    private void resolveAfter(CompletableFuture<?> ready, Job job) {
+        var _ = ready.whenComplete((_, failure) -> {
+            if (failure == null) resolveInPool(job);
+            else giveUp(job.pending, failure);
         });
     }
 
-    private void resolveInPool(PendingAppend pending, boolean headIsConfirmed) {
+    private void resolveInPool(Job job) {
+        PendingAppend pending = job.pending;
+        if (!pending.leaveBundle() || !pending.moveTo(AppendState.UNRESOLVED)) return;
+        pending.timeAs(Stage.RESOLVE);
         if (needsMoreTime(pending)) {
-            resent.run(
-                    pending,
-                    checker -> submit(pending, checker, headIsConfirmed).thenCompose(done -> done.confirmation));
+            resent.run(pending, checker -> submit(job, checker).thenCompose(Function.identity()));
         } else {
-            var _ = submit(pending, pending.caller, headIsConfirmed);
+            var _ = submit(job, pending.caller);
         }
     }
 
@@ -235,18 +198,17 @@ final class Resolver {
     }
 
     /** @param checker its caller, or one who waits longer */
-    private CompletableFuture<PendingAppend> submit(PendingAppend pending, Caller checker, boolean headIsConfirmed) {
+    private CompletableFuture<CompletableFuture<Boolean>> submit(Job job, Caller checker) {
         // Not whenComplete, which would wrap each refusal in an exception with a stack trace.
-        return pool.submit(checker, () -> resolveInTurn(pending, checker, headIsConfirmed), pending.hadTurn)
-                .exceptionally(failure -> giveUp(pending, failure));
+        return pool.submit(checker, () -> count(job, checker), job.hasBegun).exceptionally(failure -> {
+            giveUp(job.pending, failure);
+            return NO_POLL;
+        });
     }
 
-    private PendingAppend resolveInTurn(PendingAppend pending, Caller checker, boolean headIsConfirmed) {
-        pending.hadTurn = true;
-        awaitRoom(pending);
-        if (pending.isAnswered()) return pending;
-        passOn(pending, checker, advanceAcrossResends(pending), headIsConfirmed);
-        return pending;
+    private CompletableFuture<Boolean> count(Job job, Caller checker) {
+        awaitRoom(job.pending);
+        return job.pending.isAnswered() ? NO_POLL : passOn(job, checker, advanceAcrossResends(job.pending));
     }
 
     /** A check that takes longer than its caller waits would never end if each resend began it again. */
@@ -258,28 +220,24 @@ final class Resolver {
         if (indexed.generation() != generation) throw Unavailable.notReady();
         RuleSet rules = commitLoop.rules(view);
         History history = new IndexHistory(view);
-        if (fronts.confirm(pending, view)) return pending.findings();
+        Findings findings = pending.findingsAlone();
         if (earlier != null) {
-            pending.findings().continueFrom(earlier, rules);
+            findings.continueFrom(earlier, rules);
             pending.answer.thenAccept(answers -> forgetIfSettled(pending, answers.getFirst()));
         }
         long beganNanos = env.nanoTime();
         boolean inTime = false;
-        pending.isBeingCounted = true;
+        pending.moveTo(AppendState.COUNTING);
         try {
-            pending.findings().advance(history, rules);
+            findings.advance(history, rules);
             inTime = !pending.isAnswered();
-            return pending.findings();
+            return findings;
         } finally {
-            pending.isBeingCounted = false;
+            pending.moveTo(AppendState.UNRESOLVED);
             if (!inTime || earlier != null)
-                unfinished.save(
-                        pending.key(),
-                        pending.caller.token(),
-                        generation,
-                        pending.findings().progress());
+                unfinished.save(pending.key(), pending.caller.token(), generation, findings.progress());
             else if (env.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS && crossCheck.areNeeded())
-                saveIfRefused(pending, generation, pending.findings().progress());
+                saveIfRefused(pending, generation, findings.progress());
         }
     }
 
@@ -302,13 +260,12 @@ final class Resolver {
     /** So under overload the queue forms in the pool, where clients take turns. */
     private void awaitRoom(PendingAppend pending) {
         for (long napNanos = SHORTEST_NAP_NANOS;
-                commitLoop.isFullFor(pending) && !pending.isAnswered();
+                commitLoop.isFullForLoners() && !pending.isAnswered();
                 napNanos = Math.min(2 * napNanos, LONGEST_NAP_NANOS)) env.pause(napNanos);
     }
 
-    private PendingAppend giveUp(PendingAppend pending, Throwable failure) {
+    private void giveUp(PendingAppend pending, Throwable failure) {
         pending.giveUp(failures.explain(failure));
-        return pending;
     }
 
     private static Invalid beyondHead(FlatGroup group, long head) {

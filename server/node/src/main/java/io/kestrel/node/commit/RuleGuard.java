@@ -10,18 +10,21 @@ import io.kestrel.node.declined.RuleForecasts;
 import io.kestrel.node.followup.AmountWatches;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.Sequencer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** On the leader, which every change of the rules passes: refuses a rule that would decline pending follow-ups, unless it is forced. */
-record RuleGuard(RuleForecasts forecasts, Epochs epochs, Failures failures, Consumer<PendingAppend> next) {
-    void pass(PendingAppend pending) {
-        if (!(pending.ruleChange instanceof RuleChange change && change.rule() instanceof Rule rule)
-                || change.force()) {
-            next.accept(pending);
-        } else if (epochs.current() instanceof Epoch epoch) {
+record RuleGuard(RuleForecasts forecasts, Epochs epochs, Failures failures) {
+
+    /** @param next gets one that was held, if it may go on */
+    boolean holds(PendingAppend pending, Consumer<PendingAppend> next) {
+        if (!(pending.ruleChange instanceof RuleChange change && change.rule() instanceof Rule rule) || change.force())
+            return false;
+
+        if (epochs.current() instanceof Epoch epoch) {
             AmountWatches watches = epoch.followUps.declined.watches;
             AmountWatches.Watch watch = watches.open(rule);
             pending.amountWatch = watch;
@@ -38,16 +41,17 @@ record RuleGuard(RuleForecasts forecasts, Epochs epochs, Failures failures, Cons
         } else {
             pending.giveUp(Unavailable.leaderChanged());
         }
+        return true;
     }
 
     /** In the serial step, for a follow-up that has come since the others were checked. Null if the request may go on. */
-    static @Nullable Invalid lateRefusal(PendingAppend pending, Sequencer sequencer) {
+    static @Nullable Invalid lateRefusal(PendingAppend pending, Findings findings, Sequencer sequencer) {
         return pending.amountWatch != null
                         && pending.amountWatch.seen() instanceof AtRisk late
                         && pending.ruleChange instanceof RuleChange change
                         && change.rule() instanceof Rule rule
                         && !rule.equals(sequencer.rules().named(rule.name()))
-                        && !sequencer.isRepeat(pending.findings())
+                        && !sequencer.isRepeat(findings)
                 ? RuleForecasts.refusal(rule, List.of(late)).answer()
                 : null;
     }

@@ -7,8 +7,8 @@ import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.node.api.PeerServices;
-import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Verdicts;
+import io.kestrel.node.bundle.WitnessedBundle;
 import io.kestrel.node.work.Deadlines;
 import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Unavailable;
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The appends of one bundle that has left. Unless it certainly never arrived, one that gets no verdict is Unknown. */
 final class Shipment implements Deadlines.Watched {
+    /** @param salt see {@link Uplink} */
+    record Route(
+            Consensus consensus, Peers network, String address, long term, long salt, LongConsumer onCommittedTerm) {}
+
     private final NodeEnvironment env;
-    private final Consensus consensus;
-    private final Peers network;
-    private final String address;
-    private final long term;
-    private final long salt;
-    private final LongConsumer onCommittedTerm;
+    private final Route route;
+    private final Runnable leaveWindow;
 
     /** One that has its answer is let go, since it is no longer charged for. */
     private final AtomicReferenceArray<@Nullable PendingAppend> appends;
@@ -36,24 +36,13 @@ final class Shipment implements Deadlines.Watched {
     private final long lastDeadlineNanos;
     private long termHeldNanos;
 
-    Shipment(
-            NodeEnvironment env,
-            Consensus consensus,
-            Peers network,
-            String address,
-            long term,
-            long salt,
-            LongConsumer onCommittedTerm,
-            List<PendingAppend> sent) {
+    /** @param leaveWindow runs once the leader has dealt with all that can be dealt with soon, or is no longer waited for */
+    Shipment(NodeEnvironment env, Route route, List<PendingAppend> sent, Runnable leaveWindow) {
         this.env = env;
+        this.route = route;
+        this.leaveWindow = leaveWindow;
         this.sentNanos = env.nanoTime();
         this.termHeldNanos = sentNanos;
-        this.onCommittedTerm = onCommittedTerm;
-        this.consensus = consensus;
-        this.network = network;
-        this.address = address;
-        this.term = term;
-        this.salt = salt;
         this.appends = new AtomicReferenceArray<>(sent.size());
 
         long mostNanos = 0;
@@ -64,18 +53,24 @@ final class Shipment implements Deadlines.Watched {
         this.lastDeadlineNanos = sentNanos + mostNanos;
     }
 
-    void send(Bundle bundle) {
-        boolean relayed = consensus.role() == NodeStatus.Role.REPLICA;
-        byte[] bytes = bundle.encode();
+    void send(WitnessedBundle sent) {
+        if (sent.hasNotes()) {
+            call(Lane.CALLS, PeerServices.WITNESSED_BUNDLE, sent.encode());
+            return;
+        }
+        boolean relayed = route.consensus.role() == NodeStatus.Role.REPLICA;
+        byte[] bytes = sent.bundle().encode();
         Lane lane = bytes.length > 2 * Uplink.BUNDLE_BYTES ? Lane.BULK : Lane.CALLS;
         call(lane, relayed ? PeerServices.RELAYED_BUNDLE : PeerServices.BUNDLE, bytes);
     }
 
     private void call(Lane lane, int service, byte[] request) {
         Duration timeout = Duration.ofNanos(Math.max(1, lastDeadlineNanos - env.nanoTime()));
-        network.call(address, lane, service, request, timeout)
+        route.network
+                .call(route.address, lane, service, request, timeout)
                 .thenAccept(this::onVerdicts)
                 .exceptionally(failure -> {
+                    leaveWindow.run();
                     boolean mayHaveArrived =
                             service == PeerServices.MORE_VERDICTS || PeerCallException.mayHaveArrived(failure);
                     for (int i = 0; i < appends.length(); i++) fail(i, mayHaveArrived);
@@ -84,7 +79,8 @@ final class Shipment implements Deadlines.Watched {
     }
 
     private void onVerdicts(byte[] reply) {
-        onCommittedTerm.accept(Verdicts.termOf(reply));
+        leaveWindow.run();
+        route.onCommittedTerm.accept(Verdicts.termOf(reply));
         long ticket = Verdicts.read(reply, this::answer);
         if (ticket != Verdicts.COMPLETE)
             call(
@@ -110,7 +106,8 @@ final class Shipment implements Deadlines.Watched {
     /** A frozen leader never answers. Once it has been replaced, the callers are better off settling their appends. */
     @Override
     public boolean isOver(long nowNanos) {
-        if (consensus.term() == term) termHeldNanos = nowNanos;
+        if (route.consensus.term() == route.term) termHeldNanos = nowNanos;
+        else leaveWindow.run();
         boolean replaced = nowNanos - termHeldNanos > Epochs.GRACE.toNanos();
 
         boolean over = true;
@@ -118,10 +115,11 @@ final class Shipment implements Deadlines.Watched {
             if (!(appends.get(i) instanceof PendingAppend pending)) continue;
             boolean gone =
                     pending.caller.charge().isAbandoned() && RemoteCallers.isPatient(pending.giveUpNanos() - sentNanos);
-            if (gone) RemoteCallers.tellGone(network, address, pending.caller.client() ^ salt);
+            if (gone) RemoteCallers.tellGone(route.network, route.address, pending.caller.client() ^ route.salt);
             if (replaced || gone || pending.isAnswered()) fail(i, true);
             else over = false;
         }
+        if (over) leaveWindow.run();
         return over;
     }
 }

@@ -87,16 +87,14 @@ final class TurnKeeper implements AutoCloseable {
         loop.start();
     }
 
-    /** On the leader, before the append is judged. {@code next} may get it later, and on another thread. */
-    void admit(PendingAppend pending, Consumer<PendingAppend> next) {
+    /** On the leader, before the append is judged. If it is held, {@code next} gets it in its turn, on another thread. */
+    boolean holds(PendingAppend pending, Consumer<PendingAppend> next) {
         Map<Contest, Integer> hot = queues;
         Contest contest = hot.isEmpty() ? null : hotContest(pending.group, hot.keySet());
         CallOrder order = pending.caller.order();
         if (!hot.isEmpty() && order != null && order.predecessorCount() > 0) post(() -> hurryPredecessors(order));
-        if (contest == null) {
-            next.accept(pending);
-            return;
-        }
+        if (contest == null) return false;
+        if (!pending.leaveBundle()) return true;
         Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), pending.group, 0), () -> {
             if (order != null) deferredByNumber.remove(order.number());
             pending.answer.thenAccept(answers -> post(() -> onAnswered(pending, answers.getFirst())));
@@ -108,6 +106,7 @@ final class TurnKeeper implements AutoCloseable {
             turns.onAttempt(attempt, env.nanoTime());
             if (order != null && awaited.remove(order.number())) turns.onAwaited(attempt, env.nanoTime());
         });
+        return true;
     }
 
     private void hurryPredecessors(CallOrder successor) {
@@ -125,7 +124,8 @@ final class TurnKeeper implements AutoCloseable {
             return;
         }
         pending.settle(answers);
-        whenIndexed(conflicted.broken().position().value(), pending, () -> queue(conflicted, env.nanoTime()));
+        if (pending.leaveBundle())
+            whenIndexed(conflicted.broken().position().value(), pending, () -> queue(conflicted, env.nanoTime()));
     }
 
     /** The most contested tags, for operators. */

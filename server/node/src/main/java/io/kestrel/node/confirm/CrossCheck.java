@@ -269,10 +269,10 @@ public final class CrossCheck implements AutoCloseable {
         question.confirmed.complete(true);
     }
 
-    private List<Member> dissenters(OpenQuestion question) {
+    private List<String> dissenters(OpenQuestion question) {
         return voters.stream()
                 .filter(voter -> question.stances.get(voter.id()) == OpenQuestion.Stance.DIFFERS)
-                .map(voter -> voter.member)
+                .map(Confirmer::id)
                 .toList();
     }
 

@@ -50,7 +50,7 @@ public final class IndexDisputes {
     }
 
     /** For two that differ, with no third to ask. One that is disputed already accuses no other, or it could stop every voter. */
-    void raiseWith(Member voter) {
+    void raiseWith(String voter) {
         if (audits.isDisputed()) return;
         accuseThisNode();
         accuse(voter);
@@ -63,13 +63,11 @@ public final class IndexDisputes {
         var _ = audits.dispute();
     }
 
-    void accuse(Member voter) {
-        if (!beingTold.add(voter.id())) return;
-        LOG.error(
-                "The index of {} differs from this node's. It answers nothing until it has passed an audit.",
-                voter.id());
-        fenced.add(voter.id());
-        tell(voter.id());
+    public void accuse(String voter) {
+        if (!beingTold.add(voter)) return;
+        LOG.error("The index of {} differs from this node's. It answers nothing until it has passed an audit.", voter);
+        fenced.add(voter);
+        tell(voter);
     }
 
     /** The voters whose indexes this process has had audited. */

@@ -1,5 +1,8 @@
 package io.kestrel.node.work;
 
+import io.kestrel.model.Causes;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 
@@ -7,6 +10,7 @@ import java.util.function.Consumer;
  * The node's shared threads.
  *
  * @param reads apart from {@code resolves}, so that expensive queries cannot hold up commits
+ * @param checkers for work on whole bundles, which never waits; see {@link #checks}
  * @param answers wakes those who wait for the index; the memory account bounds its queue
  * @param verdicts one thread, which gives the answers of each applied batch; the same bounds its queue
  */
@@ -15,6 +19,7 @@ public record Workers(
         FairPool reads,
         FairPool resolves,
         ColdLookUps coldLookUps,
+        ExecutorService checkers,
         ExecutorService answers,
         ExecutorService verdicts,
         Deadlines deadlines,
@@ -35,6 +40,7 @@ public record Workers(
                 env.newFairPool("read", threads, 1, failures),
                 env.newFairPool("resolve", threads, APPENDS_PER_TURN, failures),
                 new ColdLookUps(threads, deadlines, onFatal),
+                env.newExecutor("check", Math.max(2, threads / 2)),
                 env.newExecutor("answers", Math.max(1, threads / 4)),
                 env.newExecutor("verdicts", 1),
                 deadlines,
@@ -43,11 +49,35 @@ public record Workers(
                 onFatal);
     }
 
+    /** The fronts' windows bound its queue. A task that throws has a bug, and stops the node. */
+    public Executor checks() {
+        return task -> checkers.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error bug) {
+                stop(bug);
+            }
+        });
+    }
+
+    /** The same for steps that must not fail, and whose future nobody waits for. */
+    public void orFatal(CompletableFuture<?> steps) {
+        var _ = steps.whenComplete((_, bug) -> {
+            if (bug != null) stop(Causes.unwrap(bug));
+        });
+    }
+
+    /** Closing pulls things from under a task. */
+    private void stop(Throwable bug) {
+        if (!checkers.isShutdown()) onFatal.accept(bug);
+    }
+
     @Override
     public void close() {
         coldLookUps.close();
         reads.close();
         resolves.close();
+        checkers.shutdown();
         answers.shutdown();
         verdicts.shutdown();
         deadlines.close();

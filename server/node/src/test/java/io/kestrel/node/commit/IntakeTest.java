@@ -17,7 +17,9 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.bundle.Note;
 import io.kestrel.node.bundle.Verdicts;
+import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.NodeEnvironment;
@@ -38,6 +40,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,19 +53,31 @@ class IntakeTest {
     private final BlockingQueue<PendingAppend> arrived = new LinkedBlockingQueue<>();
 
     private final IndexedLog indexed = new IndexedLog(workers.deadlines(), Runnable::run);
-    private final Uplink uplink = new Uplink(Duration.ZERO, following(), follower, indexed, workers, _ -> {});
+    private final Uplink uplink = new Uplink(
+            following(), follower, indexed, () -> true, _ -> {}, workers, new BundleWindow(1, () -> {}), () -> {});
 
     @BeforeEach
     void serve() {
         var callers = new RemoteCallers(leader, memory, workers.deadlines());
-        var receipts = new Receipts(leader, workers.deadlines(), workers.verdicts(), () -> 1);
-        var fronts = new FrontChecks(workers.env(), following(), () -> null, indexed, workers.resolves());
-        new Intake(leader, callers, receipts, fronts, workers).serve(PeerServices.BUNDLE, arrived::add);
+        var replies = new Replies(leader, workers.deadlines(), workers.verdicts(), () -> 1);
+        var none = new Intake.Claims() {
+            @Override
+            public boolean isAnotherVoter(String front) {
+                return false;
+            }
+
+            @Override
+            public AppendState.@Nullable Claimed claimOf(String front, Forwarded.Resolved found, @Nullable Note note) {
+                return null;
+            }
+        };
+        new Intake(NodeSize.tiny().commit(), callers, replies, none, () -> 0, arrived::addAll, arrived::add, workers)
+                .serve(leader);
     }
 
     @AfterEach
     void stop() {
-        uplink.close();
+
         follower.close();
         leader.close();
         workers.close();
@@ -103,7 +118,7 @@ class IntakeTest {
                 FlatGroup.of(Group.of(Append.of(Event.of("Sold")))),
                 Caller.within(Caller.clientOf(2L << 60, 2), Duration.ofHours(1)),
                 System.nanoTime());
-        uplink.send(sale);
+        send(sale);
 
         while (arrived.isEmpty() && !sale.isAnswered()) Thread.sleep(1);
         assertThat(arrived).hasSize(1);
@@ -137,8 +152,13 @@ class IntakeTest {
 
     private Caller onTheLeader(long client, MemoryAccount.Share connection) throws InterruptedException {
         Caller caller = Caller.within(client, Duration.ofHours(1)).holding(connection.open());
-        uplink.send(new PendingAppend(FlatGroup.of(Group.of(Append.of(Event.of("Sold")))), caller, System.nanoTime()));
+        send(new PendingAppend(FlatGroup.of(Group.of(Append.of(Event.of("Sold")))), caller, System.nanoTime()));
         return Objects.requireNonNull(arrived.poll(60, TimeUnit.SECONDS)).caller;
+    }
+
+    private void send(PendingAppend pending) {
+        uplink.takeUnresolved(pending);
+        uplink.ship();
     }
 
     private Consensus following() {

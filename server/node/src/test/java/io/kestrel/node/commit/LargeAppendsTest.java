@@ -60,28 +60,27 @@ class LargeAppendsTest {
         assertThat(onward.poll()).isSameAs(costly);
         PendingAppend other = passAfterASmallOne(append(2, MIB));
 
-        costly.isBeingCounted = true;
+        costly.moveTo(AppendState.COUNTING);
 
         assertThat(onward.poll(60, TimeUnit.SECONDS)).isSameAs(other);
     }
 
     @Test
     void aloneTheyAreNotHeldBack() {
-        for (int i = 0; i < 3; i++) lane.pass(append(1, MIB));
+        for (int i = 0; i < 3; i++) lane.holds(append(1, MIB));
         assertThat(onward).hasSize(3);
     }
 
     private PendingAppend passAfterASmallOne(PendingAppend large) {
         passASmallOne();
-        lane.pass(large);
+        lane.holds(large);
         return large;
     }
 
     private void passASmallOne() {
         PendingAppend small = append(99, 100);
-        lane.pass(small);
-        assertThat(onward).containsExactly(small);
-        onward.clear();
+        assertThat(lane.holds(small)).isFalse();
+        assertThat(onward).isEmpty();
     }
 
     private static PendingAppend append(long client, int bytes) {

@@ -23,7 +23,7 @@ class PlantedInSimulationTest {
         WINDOW_FORGETS_TOO_SOON(Promise.CONDITIONAL, new Gutted("sequencer.Window", "meets", 1)),
         ENDED_EPOCH_DECLINES(Promise.DECLINED_IS_TRUE, new Gutted("node.commit.Epoch", "hasEnded")),
         LEADER_ASKS_NO_SECOND_INDEX(Promise.CONDITIONAL, new Gutted("node.confirm.CrossCheck", "areNeeded")),
-        REFUSED_GOES_ON(Promise.REFUSED_WAS_NOT_APPLIED, new Gutted("node.commit.PendingAppend", "letGo", 1)),
+        REFUSED_GOES_ON(Promise.REFUSED_WAS_NOT_APPLIED, new Gutted("node.commit.AppendState", "mayCommit")),
         LOST_CALL_NEVER_ARRIVED(
                 Promise.REFUSED_WAS_NOT_APPLIED, new Gutted("consensus.peer.PeerCallException", "mayHaveArrived")),
         ORDER_IS_IGNORED(Promise.REAL_TIME_ORDER, new Gutted("node.commit.OrderGate", "holds")),

@@ -2,7 +2,6 @@ package io.kestrel.node.commit;
 
 import io.kestrel.consensus.peer.Peers;
 import io.kestrel.model.AppendResult;
-import io.kestrel.node.admission.AnswerSize;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Verdicts;
@@ -23,7 +22,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the answers to each bundle that this node has taken in, and sends them back in as few {@link Verdicts} as delays none. */
-final class Receipts {
+final class Replies {
     /** A front asks for the rest at once. After this long it has gone, and its clients have heard Unknown. */
     private static final long UNCLAIMED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -32,7 +31,7 @@ final class Receipts {
     /** Only those that have been answered in part. */
     private final NodeEnvironment env;
 
-    private final Map<Long, Receipt> byTicket = new ConcurrentHashMap<>();
+    private final Map<Long, Reply> byTicket = new ConcurrentHashMap<>();
     /** From a random start, so that a ticket from before a restart finds no other bundle's answers. */
     private final AtomicLong tickets;
 
@@ -41,7 +40,7 @@ final class Receipts {
     private final LongSupplier committedTerm;
 
     /** @param afterThisRound the one thread that gives a round's answers, so that a task runs when it has given them all */
-    Receipts(Peers network, Deadlines deadlines, Executor afterThisRound, LongSupplier committedTerm) {
+    Replies(Peers network, Deadlines deadlines, Executor afterThisRound, LongSupplier committedTerm) {
         this.env = deadlines.env();
         this.tickets = new AtomicLong(env.randomLong() >>> 2);
         this.committedTerm = committedTerm;
@@ -49,26 +48,28 @@ final class Receipts {
         this.afterThisRound = afterThisRound;
         network.serve(
                 PeerServices.MORE_VERDICTS,
-                request -> byTicket.get(ByteBuffer.wrap(request).getLong()) instanceof Receipt receipt
-                        ? receipt.next()
+                request -> byTicket.get(ByteBuffer.wrap(request).getLong()) instanceof Reply reply
+                        ? reply.next()
                         : CompletableFuture.failedFuture(Unavailable.leaderChanged()));
     }
 
-    Receipt open(int requests) {
-        return new Receipt(requests);
+    Reply open(int requests) {
+        return new Reply(requests);
     }
 
-    final class Receipt implements Deadlines.Watched {
+    final class Reply implements Deadlines.Watched {
         private final Queue<Answered> ready;
         private int unsent;
         private long ticket = Verdicts.COMPLETE;
         private long sentNanos;
         private boolean isUnclaimed;
+        private boolean isSendDue;
+        private boolean owesOne;
 
         /** The front's call that waits for answers. */
         private @Nullable CompletableFuture<byte[]> call;
 
-        private Receipt(int requests) {
+        private Reply(int requests) {
             ready = new ArrayDeque<>(requests);
             unsent = requests;
         }
@@ -83,30 +84,47 @@ final class Receipts {
             return waiting;
         }
 
-        /** The charge is released once the answers have left. */
-        void add(int request, List<AppendResult> answers, Charge charge) {
-            int waiting;
+        /**
+         * @param charge is released once the answers have left
+         * @param mayWait until others are sent
+         */
+        void add(int request, List<AppendResult> answers, Charge charge, boolean mayWait) {
             boolean isLast;
             synchronized (this) {
                 if (isUnclaimed) {
                     charge.release();
                     return;
                 }
-                ready.add(new Answered(request, AnswerSize.charge(charge, answers), charge));
-                waiting = ready.size();
-                isLast = waiting == unsent;
+                ready.add(new Answered(request, answers, charge));
+                isLast = ready.size() == unsent;
+                if (!isLast && (mayWait || isSendDue)) return;
             }
             if (isLast) send();
-            else if (waiting == 1) afterThisRound.execute(this::send);
+            else sendSoon();
+        }
+
+        /** Unless the front has had a reply, the next is sent even if it is empty. */
+        synchronized void owesOne() {
+            owesOne = ticket == Verdicts.COMPLETE && unsent > 0;
+        }
+
+        void sendSoon() {
+            synchronized (this) {
+                if (isSendDue || (ready.isEmpty() && !owesOne)) return;
+                isSendDue = true;
+            }
+            afterThisRound.execute(this::send);
         }
 
         private void send() {
             CompletableFuture<byte[]> waiting;
             byte[] reply;
             synchronized (this) {
+                isSendDue = false;
                 waiting = call;
-                if (waiting == null || ready.isEmpty()) return;
+                if (waiting == null || (ready.isEmpty() && !owesOne)) return;
                 call = null;
+                owesOne = false;
                 reply = takeReady();
             }
             waiting.complete(reply);

@@ -1,0 +1,191 @@
+package io.kestrel.node.commit;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.peer.Peers;
+import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.Member;
+import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.bundle.Note;
+import io.kestrel.node.bundle.WitnessWire;
+import io.kestrel.node.previous.PreviousPeers;
+import io.kestrel.node.work.AppendStages.Stage;
+import io.kestrel.node.work.ColdLookUps;
+import io.kestrel.node.work.Deadlines;
+import io.kestrel.sequencer.flat.FlatGroup;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other voters, as a front asks one of them to be the witness of some appends. It asks the one that is likely to answer first,
+ * and so the one whose disk and cores have room. It asks once: the leader sees to whatever has no note.
+ */
+final class Witnesses {
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long MOST_PATIENCE_NANOS = ColdLookUps.LONGEST_WAIT.toNanos();
+
+    /** So many times the usual wait. */
+    private static final int PATIENCE_FACTOR = 4;
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** What a call counts as that has failed, or has brought no note. */
+    private static final long FAILED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The wait of a voter that is not asked is halved this often, so that it is tried again in the end. */
+    private static final long HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The leader has the most to do, so it is asked only when the followers are this many times as slow. */
+    private static final int LEADER_FACTOR = 3;
+
+    /** A new wait moves an average by this part of the difference. */
+    private static final int SMOOTHING = 4;
+
+    private static final class Voter {
+        /** When each of its open calls began, oldest first. */
+        final Queue<Long> openSince = new ArrayDeque<>();
+
+        long waitNanos;
+        long answeredNanos;
+
+        /** A voter that has stopped answering soon shows it by the age of its oldest call. */
+        long likelyWaitNanos(long nowNanos) {
+            long nanos = waitNanos >> Math.clamp((nowNanos - answeredNanos) / HALF_LIFE_NANOS, 0, Long.SIZE - 1);
+            if (openSince.peek() instanceof Long oldest) nanos = Math.max(nanos, nowNanos - oldest);
+            return (nanos + 1) * (openSince.size() + 1);
+        }
+    }
+
+    private final Consensus consensus;
+    private final Peers network;
+    private final Deadlines deadlines;
+    private final Map<String, Voter> voters = new HashMap<>();
+    private final LongAdder late = new LongAdder();
+    private volatile long usualNanos;
+
+    Witnesses(Consensus consensus, Peers network, Deadlines deadlines) {
+        this.consensus = consensus;
+        this.network = network;
+        this.deadlines = deadlines;
+    }
+
+    /** How many bundles have gone on without the answer of the witness that was asked. */
+    long late() {
+        return late.sum();
+    }
+
+    /** Gives a note for each append, or null. It never fails, and never takes long. */
+    CompletableFuture<List<@Nullable Note>> ask(List<PendingAppend> appends, ChainHead head) {
+        int count = appends.size();
+        long askedNanos = deadlines.env().nanoTime();
+        if (!(choose(askedNanos) instanceof Member witness)) return CompletableFuture.completedFuture(Note.none(count));
+
+        long patienceNanos = Math.clamp(PATIENCE_FACTOR * usualNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+        for (PendingAppend pending : appends) {
+            pending.timeAs(Stage.SECOND_INDEX);
+            patienceNanos =
+                    Math.min(patienceNanos, Math.max(LEAST_PATIENCE_NANOS, (pending.giveUpNanos() - askedNanos) / 2));
+        }
+        var notes = new CompletableFuture<List<@Nullable Note>>();
+        var _ = network.call(witness.peerAddress(), PeerServices.WITNESS, question(appends, head), CALL_TIMEOUT)
+                .thenApply(reply -> notesIn(reply, count))
+                .whenComplete((heard, failure) -> {
+                    onAnswer(
+                            witness,
+                            askedNanos,
+                            failure == null && heard.stream().anyMatch(Objects::nonNull));
+                    notes.complete(failure == null ? heard : Note.none(count));
+                });
+
+        long untilNanos = askedNanos + patienceNanos;
+        // The call may last much longer, and must not keep the appends in memory. A future that is done has let go of
+        // them.
+        deadlines.watch(nowNanos -> {
+            if (nowNanos - untilNanos >= 0 && notes.complete(Note.none(count))) late.increment();
+            return notes.isDone();
+        });
+        return notes;
+    }
+
+    private @Nullable Member choose(long nowNanos) {
+        List<Member> members = consensus.members();
+        String leader = consensus.upstream() instanceof Member upstream ? upstream.id() : "";
+        synchronized (voters) {
+            Member best = null;
+            long leastNanos = Long.MAX_VALUE;
+            for (Member member : members) {
+                if (isThisNode(member) || PreviousPeers.isOne(network, member)) continue;
+                Voter voter = voterOf(member);
+                if (voter.openSince.peek() instanceof Long oldest && nowNanos - oldest > MOST_PATIENCE_NANOS) continue;
+                long nanos = voter.likelyWaitNanos(nowNanos);
+                if (member.id().equals(leader)) nanos = LEADER_FACTOR * Math.max(nanos, usualNanos);
+                if (nanos >= leastNanos) continue;
+                best = member;
+                leastNanos = nanos;
+            }
+            if (best != null) voterOf(best).openSince.add(nowNanos);
+            return best;
+        }
+    }
+
+    private boolean isThisNode(Member member) {
+        return member.id().equals(network.self().id());
+    }
+
+    private void onAnswer(Member witness, long askedNanos, boolean hasNotes) {
+        long nowNanos = deadlines.env().nanoTime();
+        synchronized (voters) {
+            Voter voter = voterOf(witness);
+            voter.openSince.remove(askedNanos);
+            long tookNanos = nowNanos - askedNanos;
+            boolean wasIdle = nowNanos - voter.answeredNanos > HALF_LIFE_NANOS;
+            if (!hasNotes) voter.waitNanos = FAILED_NANOS;
+            else voter.waitNanos += (tookNanos - voter.waitNanos) / (wasIdle ? 1 : SMOOTHING);
+            voter.answeredNanos = nowNanos;
+            if (hasNotes) usualNanos += (Math.min(tookNanos, MOST_PATIENCE_NANOS) - usualNanos) / SMOOTHING;
+        }
+    }
+
+    private Voter voterOf(Member member) {
+        return voters.computeIfAbsent(member.id(), _ -> new Voter());
+    }
+
+    private static byte[] question(List<PendingAppend> appends, ChainHead head) {
+        var question = WitnessWire.Question.newBuilder()
+                .setPosition(head.position())
+                .setTimestampMillis(head.timestampMillis());
+        int bytes = 0;
+        for (PendingAppend pending : appends) bytes += pending.group.length();
+        ByteBuffer bodies = ByteBuffer.allocate(bytes);
+        for (PendingAppend pending : appends) {
+            FlatGroup group = pending.group;
+            question.addClients(pending.caller.client())
+                    .addIsLone(group.isLone())
+                    .addLengths(group.length());
+            bodies.put(group.bytes(), group.offset(), group.length());
+        }
+        return question.setBodies(UnsafeByteOperations.unsafeWrap(bodies.array()))
+                .build()
+                .toByteArray();
+    }
+
+    private static List<@Nullable Note> notesIn(byte[] reply, int appends) {
+        try {
+            return Note.fromWire(List.of(WitnessWire.Testimony.parseFrom(reply)), appends);
+        } catch (InvalidProtocolBufferException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
+    }
+}
