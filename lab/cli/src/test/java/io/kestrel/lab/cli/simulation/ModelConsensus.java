@@ -222,7 +222,7 @@ final class ModelConsensus implements Consensus {
 
     @Override
     public long entriesBehind() {
-        return known - applied;
+        return (long) known - applied;
     }
 
     @Override

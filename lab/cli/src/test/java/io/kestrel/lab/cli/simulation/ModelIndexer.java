@@ -2,6 +2,7 @@ package io.kestrel.lab.cli.simulation;
 
 import io.kestrel.index.EventIndex;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.SyncedLog;
 import io.kestrel.index.rocks.IndexStore;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.log.batch.Batch;
@@ -37,7 +38,8 @@ final class ModelIndexer implements IndexAudits, AutoCloseable {
         this.machine = machine;
         this.process = process;
         this.indexed = indexed;
-        this.index = EventIndex.openWithoutFlushing(noFiles(world.emptyFolder), NEVER_FULL, () -> 0, ChainHead.EMPTY);
+        this.index = EventIndex.openWithoutFlushing(
+                noFiles(world.emptyFolder), NEVER_FULL, SyncedLog.endingAt(() -> ChainHead.EMPTY), ChainHead.EMPTY);
         this.batches = new AppliedBatches(applied, ChainHead.EMPTY);
         this.disk = new FaultyView.Disk(world, machine, process);
         this.loop = process.newLoop(THREAD, this::turn, process::fail);
