@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexedLog {
     private record Waiter(long position, long timestampMillis, CompletableFuture<IndexView> reached) {}
 
+    /** One value, so that whoever has seen a view is never told an earlier head. */
+    private record Shown(@Nullable IndexView view, ChainHead head) {}
+
     private final Deadlines deadlines;
     private final Executor waking;
     private final PriorityQueue<Waiter> waiters =
@@ -29,8 +32,7 @@ public final class IndexedLog {
     private final AtomicInteger generation = new AtomicInteger();
     private final AtomicInteger replacements = new AtomicInteger();
     private int tidyAtSize;
-    private volatile @Nullable IndexView view;
-    private volatile ChainHead head = new ChainHead(0, ChainHash.ZERO, Long.MIN_VALUE);
+    private volatile Shown shown = new Shown(null, new ChainHead(0, ChainHash.ZERO, Long.MIN_VALUE));
 
     /** @param waking runs what the waiters do next */
     public IndexedLog(Deadlines deadlines, Executor waking) {
@@ -45,20 +47,20 @@ public final class IndexedLog {
 
     /** Never decreases, not even while the index is rebuilt. */
     public long head() {
-        return head.position();
+        return shown.head.position();
     }
 
     public ChainHead end() {
-        return head;
+        return shown.head;
     }
 
     /** Null while the index is being opened or rebuilt. */
     public @Nullable IndexView current() {
-        return view;
+        return shown.view;
     }
 
     public IndexView view() {
-        IndexView current = view;
+        IndexView current = shown.view;
         if (current == null) throw Unavailable.notReady();
         return current;
     }
@@ -80,12 +82,13 @@ public final class IndexedLog {
 
     /** Waits also for the closed keys and rule changes that follow the position. See {@link ChainHead#isBefore}. */
     public CompletableFuture<IndexView> reach(long position, long timestampMillis, long deadlineNanos) {
-        if (view instanceof IndexView current && !current.end().chain().isBefore(position, timestampMillis))
+        if (shown.view instanceof IndexView current && !current.end().chain().isBefore(position, timestampMillis))
             return CompletableFuture.completedFuture(current);
 
         CompletableFuture<IndexView> reached = new CompletableFuture<>();
         synchronized (waiters) {
-            if (view instanceof IndexView current && !current.end().chain().isBefore(position, timestampMillis))
+            if (shown.view instanceof IndexView current
+                    && !current.end().chain().isBefore(position, timestampMillis))
                 return CompletableFuture.completedFuture(current);
             waiters.add(new Waiter(position, timestampMillis, reached));
             if (waiters.size() > tidyAtSize) {
@@ -100,11 +103,10 @@ public final class IndexedLog {
     /** Ignores a view behind one shown before, as they are during a rebuild. */
     public void publish(IndexView newest) {
         ChainHead chain = newest.end().chain();
-        if (chain.isBefore(head)) return;
+        if (chain.isBefore(shown.head)) return;
         List<Waiter> reached = new ArrayList<>();
         synchronized (waiters) {
-            view = newest;
-            head = chain;
+            shown = new Shown(newest, chain);
             while (waiters.peek() instanceof Waiter first && !chain.isBefore(first.position(), first.timestampMillis()))
                 reached.add(waiters.remove());
         }
@@ -142,7 +144,9 @@ public final class IndexedLog {
     }
 
     public void withdrawForAudit() {
-        view = null;
+        synchronized (waiters) {
+            shown = new Shown(null, shown.head);
+        }
         generation.incrementAndGet();
     }
 }
