@@ -89,7 +89,9 @@ public enum Fault {
     /** A follower's index overlooks some sales, whose rivals then come through it. */
     FRONT_HAS_A_WRONG_INDEX(Reach.SCRIPTED),
     /** Every voter dies, and copies of the read replicas are promoted. It comes once, under load, in a round that has replicas. */
-    PROMOTION(Reach.FINALE);
+    PROMOTION(Reach.FINALE),
+    /** A voter is lost or only cut off, a spare takes its place, and another fault strikes the swap. It comes once, under load. */
+    SPARE_SWAP(Reach.FINALE);
 
     /** Which nodes a fault may strike. */
     enum Reach {

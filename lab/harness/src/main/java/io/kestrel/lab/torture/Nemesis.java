@@ -147,6 +147,14 @@ final class Nemesis {
         return awaitHealing("a forked log");
     }
 
+    /** Like {@link #swapASegment}, it has dice of its own. */
+    boolean swapInASpare(Dice own) {
+        if (!schedule.includes(Fault.SPARE_SWAP) || rig.minority() == 0) return true;
+        var episode = new Episode(rig, history, narrator, _ -> {});
+        replacementFailed = !new SpareEpisode(rig, workload, history, operator, own).play(episode);
+        return !replacementFailed && awaitHealing(episode.toString());
+    }
+
     /** @param folder for the new cluster */
     boolean promoteTheReplicas(Path folder, @Nullable String archive) {
         if (!schedule.includes(Fault.PROMOTION)) return true;
@@ -403,6 +411,7 @@ final class Nemesis {
                     SWAPPED_SEGMENT,
                     VOUCHED_RESTART,
                     FORKED_LOG,
+                    SPARE_SWAP,
                     ACCEPTED_LOSS,
                     PROMOTION -> throw new IllegalArgumentException(fault + " is an episode of its own");
         };

@@ -73,6 +73,17 @@ record Operator(Workload workload, Dice dice) {
         });
     }
 
+    /** The word is true: a machine that has been discarded never runs again. */
+    void declareFormerDisksGone(Machine through) {
+        for (String former : SpareEpisode.undeclaredDisks(through)) {
+            try {
+                workload.handle(through.id()).admin(ORDER_TIMEOUT).declareEmptied(former);
+            } catch (RuntimeException refused) {
+                // The status goes on naming it, and the caller asks again.
+            }
+        }
+    }
+
     /** Returns what stood in the way, if the change could not be made. */
     Optional<String> replace(Machine leaving, Machine joining, List<Machine> staying) {
         Supplier<Optional<String>> add = () -> order(

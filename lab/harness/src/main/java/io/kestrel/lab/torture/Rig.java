@@ -6,6 +6,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalCluster;
+import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.bucket.TestCredentials;
 import io.kestrel.lab.check.HistoryWriter;
@@ -58,6 +59,8 @@ final class Rig implements AutoCloseable {
                 .customise(spec -> isSmall(spec)
                         ? spec.plusArguments("--keep-local", spec.number() % 4 == 2 ? "2s" : "512KiB")
                         : spec)
+                .customise(spec -> spec.plusArguments(
+                        "--replace-after-seconds", Long.toString(SpareEpisode.REPLACE_AFTER.toSeconds())))
                 .customise(Machine::compressingIfOdd)
                 .customise(Machine::withStallableThreads)
                 .customise(spec -> Machine.install(behindProxy(spec), options.isLight())
@@ -114,7 +117,19 @@ final class Rig implements AutoCloseable {
 
     /** A running node on an empty disk, which is no member yet. */
     Machine addMachine() {
-        var machine = new Machine(cluster.addNode(), history);
+        return add(cluster.addNode());
+    }
+
+    /** It counts among the {@link #machines} from now on. The founders may all have been replaced, so it is told of today's voters. */
+    Machine addSpare() {
+        List<String> today = cluster.named(machines.stream()
+                .map(voter -> voter.node().spec().advertisedPeer())
+                .toList());
+        return add(cluster.addSpare(spec -> spec.plusArguments("--replica-of", String.join(",", today))));
+    }
+
+    private Machine add(LocalNode node) {
+        var machine = new Machine(node, history);
         machines.add(machine);
         // All the founders may be replaced in time, and a wiped read replica must know some member.
         String address =
