@@ -30,7 +30,7 @@ FIGURES = {
     "allocatedBytesPerAppend": "alloc", "diskReadsPerAppend": "reads", "subscriberLagP99Ms": "sub",
     "driverLateP99Ms": "late", "duringScanP99Ms": "scan", "newLeaderP99Ms": "newLeader", "votesSeconds": "votes",
     "bestPerSecond": "best", "shareOfBest": "share", "unansweredWithNoRetryTime": "noRetryTime",
-    "elections": "elections", "lostUnasked": "lost", "crowds": "crowds",
+    "fileReadsPerAppend": "asked", "elections": "elections", "lostUnasked": "lost", "crowds": "crowds",
 }  # fmt: skip
 # The first of these that a sample's kernel stack names says what it was doing.
 KERNEL = {
@@ -80,6 +80,16 @@ def scrape(address: str) -> dict[str, float]:
         return {name: float(value) for name, value in lines}
     except OSError:
         return {}
+
+
+def fronts(address: str) -> str:
+    """A leader's counts of how its fronts' appends were checked, since it started."""
+    try:
+        with urllib.request.urlopen(f"http://{address}/v1/status", timeout=1) as answer:
+            counts = json.load(answer).get("details", {}).get("fronts", {})
+    except OSError:
+        counts = {}
+    return "fronts " + re.sub(r'[" {}]', "", json.dumps(counts))[:200]
 
 
 class Watch:
@@ -230,10 +240,11 @@ def watch(bench: subprocess.Popen[bytes], command: list[str], folder: Path, with
         if with_perf and step == (length - COLD) * LOOKS_A_SECOND:
             record = f"perf record -q -e cpu-clock -F 49 -g -a -o {folder}/perf -- sleep 4"
             perf = subprocess.Popen(record.split())
+    counts = [fronts(address) for node, address in watcher.addresses.items() if watcher.role(node) == "L"]
     bench.wait()
     if perf:
         perf.wait()
-    return watcher.lines() + ([watcher.activities(folder / "perf")] if perf else [])
+    return counts + watcher.lines() + ([watcher.activities(folder / "perf")] if perf else [])
 
 
 def main() -> int:
