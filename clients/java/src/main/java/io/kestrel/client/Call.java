@@ -141,6 +141,7 @@ abstract class Call<T> extends Task {
     @Override
     public final void giveUp(@Nullable Refused why) {
         if (why != null) setback = why;
+        else if (setback.retryAfter().isZero()) setback = new Refused(setback.reason(), RETRY_AFTER_A_TIMEOUT);
         if (end()) answerAnyway();
     }
 

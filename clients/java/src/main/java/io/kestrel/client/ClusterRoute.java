@@ -201,7 +201,7 @@ final class ClusterRoute extends Route {
     @Override
     void attemptFailed(Call<?> call, Node node) {
         // No node is to blame for an attempt that met a change of leader.
-        if (call.attemptTick >= leaderSinceTick) avoid(node);
+        if (call.attemptTick >= leaderSinceTick && !node.isMerelyBusy(call)) avoid(node);
         limits.of(call).onToldToWait(call.setback.retryAfter().toNanos());
         retry(call);
     }

@@ -274,8 +274,12 @@ final class Exchange implements Stream.Listener {
 
     private void settle(Attempt attempt, Answer answer) {
         attempt.call().answerTerm = appliedTerm;
-        if (!attempt.call().settle(answer, attempt.number()) && attempt.isCurrent())
+        boolean wasOpen = !attempt.call().isDone();
+        if (attempt.call().settle(answer, attempt.number())) {
+            if (wasOpen) node.served(attempt.call().kind);
+        } else if (attempt.isCurrent()) {
             route.attemptFailed(attempt.call(), node);
+        }
     }
 
     @Override

@@ -17,6 +17,8 @@ final class Node {
     static final int LONGEST_REST_TICKS = Loop.ticksIn(500);
     static final int SHUN_TICKS = Loop.ticksIn(2_000);
 
+    private static final int SERVING_TICKS = Loop.ticksIn(1_000);
+
     final String address;
     private final Route route;
     private @Nullable Dialer dialer;
@@ -26,6 +28,9 @@ final class Node {
     private int restTicks = FIRST_REST_TICKS;
     private long downUntilTick;
     private long shunnedUntilTick;
+
+    /** By kind of call: until when it counts as serving, since it has given a final answer. */
+    private final long[] servingUntilTick = new long[Call.Kind.values().length];
 
     /** Whether the cluster lists it. An address that we were given may be a stale one, or another name for a member. */
     boolean member;
@@ -99,6 +104,19 @@ final class Node {
 
     void answered() {
         restTicks = FIRST_REST_TICKS;
+    }
+
+    void served(Call.Kind kind) {
+        servingUntilTick[kind.ordinal()] = route.loop.ticks() + SERVING_TICKS;
+    }
+
+    /**
+     * It refused the call as excess, and serves others like it. Clients that left for that would soon have left every follower, and
+     * would then load the leader, on which they all wait.
+     */
+    boolean isMerelyBusy(Call<?> refused) {
+        return refused.setback.reason().contains("overloaded")
+                && route.loop.ticks() < servingUntilTick[refused.kind.ordinal()];
     }
 
     /** It answers, but not usefully, so others come first for a while. */

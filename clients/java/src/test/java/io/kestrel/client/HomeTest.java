@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 
 class HomeTest {
     private static final Read ANYTHING = Read.of(Selection.count(Query.ALL));
+    private static final Refused OVERLOADED = new Refused("this node is overloaded", Duration.ofMillis(20));
 
     @Test
     void clientsSpareTheLeaderOfThree() {
@@ -113,6 +114,36 @@ class HomeTest {
                 assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(Committed.class);
                 assertThat(cluster.homeOf(client)).isNotEqualTo(1);
             }
+        }
+    }
+
+    @Test
+    void aHomeThatServesIsNotLeftForRefusingItsExcess() {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            // A node that is starved of a core for a moment may be left.
+            FakeCluster.await(() -> {
+                KestrelClient client = cluster.connectAt(1);
+                client.append(Append.of(Event.of("Sold")));
+                cluster.nodes.get(1).appends.set(0);
+                cluster.onAppend = group -> {
+                    cluster.onAppend = cluster.log::append;
+                    return group.answerAll(OVERLOADED);
+                };
+                return client.append(Append.of(Event.of("Sold"))) instanceof Committed
+                        && cluster.nodes.get(1).appends.get() == 2;
+            });
+        }
+    }
+
+    @Test
+    void oneThatRefusesEveryAppendAsExcessIsLeft() {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            KestrelClient client = cluster.connectAt(1);
+            client.append(Append.of(Event.of("Sold")));
+            cluster.onAppend = group ->
+                    cluster.nodes.get(2).appends.get() > 0 ? cluster.log.append(group) : group.answerAll(OVERLOADED);
+
+            assertThat(client.append(Append.of(Event.of("Sold")))).isInstanceOf(Committed.class);
         }
     }
 

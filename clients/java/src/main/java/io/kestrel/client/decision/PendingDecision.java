@@ -17,7 +17,6 @@ import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Position;
 import io.kestrel.model.UnavailableException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One call of {@code decide} on its way to an outcome. Applications do not use it. */
 public final class PendingDecision<R> extends Task {
     private static final Refused TOO_LATE =
-            new Refused("the deadline passed before the decision was settled", Duration.ZERO);
+            new Refused("the deadline passed before the decision was settled", RETRY_AFTER_A_TIMEOUT);
 
     public final Promise<Outcome<R>> outcome = new Promise<>();
 

@@ -4,6 +4,7 @@ import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Query;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ public abstract class Task {
     public interface Owner {
         void admit(Task task);
     }
+
+    /** A cluster that has let a call run out of time is not helped by getting it again at once. */
+    protected static final Duration RETRY_AFTER_A_TIMEOUT = Duration.ofMillis(100);
 
     private static final int MOST_LIMIT_TAGS = 8;
 
