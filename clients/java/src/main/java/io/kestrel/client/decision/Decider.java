@@ -22,12 +22,18 @@ public final class Decider {
     /** The lane whose decisions both read and change each of these. */
     final Map<Fact.Subject, Lane> writers = new HashMap<>();
 
-    final SpentLimits spent = new SpentLimits();
+    private @Nullable SpentLimits spent;
 
     public Decider(Store store, Executor loop, Executor yielding) {
         this.yielding = yielding;
         this.store = store;
         this.loop = loop;
+    }
+
+    /** Made on the loop, since a decider is made on its caller's thread, where no class may be loaded. */
+    SpentLimits spent() {
+        if (spent == null) spent = new SpentLimits();
+        return spent;
     }
 
     void start(PendingDecision<?> call) {

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,16 @@ public final class Decision<R> {
         for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
             if (bound.limit instanceof Constant<Limit> limit) Task.addTag(limit.value, tags);
         }
+    }
+
+    /** The last of its limits that passes the test, among those that do not depend on the facts, or -1. */
+    int indexOfKnownLimit(Predicate<Limit> test) {
+        int index = -1;
+        for (Bound<R> bound = lastBound; bound != null; bound = bound.earlier) {
+            if (bound.limit instanceof Constant<Limit> limit && test.test(limit.value))
+                index = Math.max(index, bound.index);
+        }
+        return index;
     }
 
     /** Null if it depends on the facts. */

@@ -114,7 +114,7 @@ final class Lane {
         List<PendingDecision<?>> round = oldest();
         if (!expectsToLose) roundSize = Math.min(ROUND_GROWTH * roundSize, MOST_QUERY_ITEMS);
         List<Selection> selections = selectionsOf(round);
-        suspect = shared || round.get(0).alone ? null : decider.spent.suspectOf(round.get(0).decision);
+        suspect = shared || round.get(0).alone ? null : decider.spent().suspectOf(round.get(0).decision);
         if (suspect != null) selections = suspect.addedTo(selections);
         boolean fresh = expectsNo || suspect != null;
         for (int i = 0; i < round.size(); i++) fresh |= round.get(i).needsFreshRead;
@@ -230,7 +230,7 @@ final class Lane {
 
     /** If so, it has been told no. */
     private boolean isOverItsLimit(PendingDecision<?> only, GroupDraft draft, @Nullable Position freshHead) {
-        if (suspect == null || freshHead == null || !decider.spent.declines(draft.first(), suspect, readings))
+        if (suspect == null || freshHead == null || !decider.spent().declines(draft.first(), suspect, readings))
             return false;
         only.onLimitReached(suspect.index(), freshHead);
         return true;

@@ -166,7 +166,7 @@ public final class PendingDecision<R> extends Task {
 
     private void onDeclined(Declined declined) {
         if (declined.reason() instanceof BrokenLimit broken && !declined.duplicate())
-            decider.spent.note(decision, broken.limit());
+            decider.spent().note(decision, broken.limit());
         R reason;
         try {
             reason = decision.reasonFor(declined);

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,21 +30,15 @@ final class SpentLimits {
         }
     }
 
-    private final Map<String, Suspect> byTag = new LinkedHashMap<>();
+    private final Map<String, Limit> byTag = new LinkedHashMap<>();
+    private final Predicate<Limit> isSpent = limit -> limit.equals(byTag.get(Task.tagOf(limit)));
 
     void note(Decision<?> decision, int index) {
         Limit limit = decision.knownLimit(index);
         if (limit == null || limit.sum()) return;
         String tag = Task.tagOf(limit);
         if (tag == null) return;
-        Selection taken = Selection.count(limit.taken());
-        boolean nothingReturns = limit.returned().items().isEmpty();
-        byTag.put(
-                tag,
-                new Suspect(
-                        index,
-                        limit,
-                        nothingReturns ? List.of(taken) : List.of(taken, Selection.count(limit.returned()))));
+        byTag.put(tag, limit);
         if (byTag.size() > MOST_KEPT) byTag.remove(byTag.keySet().iterator().next());
     }
 
@@ -50,13 +46,13 @@ final class SpentLimits {
     @Nullable
     Suspect suspectOf(Decision<?> decision) {
         if (byTag.isEmpty() || decision.key != null || decision.facts.isEmpty()) return null;
-        for (int index = 0; index < decision.limitCount(); index++) {
-            Limit limit = decision.knownLimit(index);
-            Suspect known = limit == null ? null : byTag.get(Task.tagOf(limit));
-            if (known != null && known.limit.equals(limit))
-                return known.index == index ? known : new Suspect(index, known.limit, known.selections);
-        }
-        return null;
+        int index = decision.indexOfKnownLimit(isSpent);
+        if (index < 0) return null;
+        Limit limit = Objects.requireNonNull(decision.knownLimit(index));
+        Selection taken = Selection.count(limit.taken());
+        boolean nothingReturns = limit.returned().items().isEmpty();
+        return new Suspect(
+                index, limit, nothingReturns ? List.of(taken) : List.of(taken, Selection.count(limit.returned())));
     }
 
     /**

@@ -110,7 +110,7 @@ public final class ConcurrencyLimit {
     }
 
     public boolean hasWaiting() {
-        return !waiting.isEmpty() || crowds.hasWaiting();
+        return !waiting.isEmpty();
     }
 
     public int underWay() {
@@ -122,7 +122,7 @@ public final class ConcurrencyLimit {
         task.limit = this;
         underWay++;
         offeredSinceKeptUp++;
-        if (!crowds.holds(task)) startOrQueue(task);
+        crowds.onOffer.accept(task);
     }
 
     /** The client has a call that is not offered here, and that no crowd should slow. */
@@ -200,7 +200,7 @@ public final class ConcurrencyLimit {
         waiting.forgetServedTags();
         if (shedsExcess && nowNanos - periodBeganNanos >= PERIOD_NANOS) watchForOverload();
         startWaiting();
-        crowds.review(nowNanos);
+        crowds.onReview.accept(nowNanos);
         return true;
     }
 

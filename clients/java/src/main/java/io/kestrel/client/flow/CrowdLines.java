@@ -37,6 +37,8 @@ final class CrowdLines {
     private static final double GROWTH = 0.25;
     private static final double DECLINE = 0.5;
 
+    private static final Line[] NONE = {};
+
     /** The tasks that depend on one tag's balance. */
     static final class Line {
         private final String tag;
@@ -47,6 +49,7 @@ final class CrowdLines {
 
         private boolean hasBeenLong;
         private double window = LEAST;
+        private double growthSeen;
         private long standingSinceNanos;
         private int doublings;
         private long usedNanos;
@@ -60,11 +63,23 @@ final class CrowdLines {
         }
     }
 
+    final NotInlined<Task> onOffer = new NotInlined<>(this::offer);
+
+    /** The task has ended, or goes on without a place. */
+    final NotInlined<Task> onLeave = new NotInlined<>(this::leave);
+
+    final NotInlined<Long> onReview = new NotInlined<>(this::review);
+
     private final ConcurrencyLimit limit;
+    private final NotInlined<Task> onward;
     private final Map<String, Line> lines = new HashMap<>();
     private final List<Line> standing = new ArrayList<>();
     private final List<Line> remembered = new ArrayList<>();
     private final List<String> tags = new ArrayList<>();
+
+    /** What all answers so far add to a window. Each line takes in its part when it next lets a task go. */
+    private double growth;
+
     private boolean releasing;
     private long reviewedNanos;
 
@@ -73,16 +88,13 @@ final class CrowdLines {
 
     CrowdLines(ConcurrencyLimit limit, long nowNanos) {
         this.limit = limit;
+        this.onward = new NotInlined<>(limit::startOrQueue);
         this.reviewedNanos = nowNanos;
         this.othersSeenNanos = nowNanos - ALONE_AFTER_NANOS;
     }
 
-    boolean hasWaiting() {
-        return !standing.isEmpty();
-    }
-
-    /** If so, it goes to the limit in its turn. */
-    boolean holds(Task task) {
+    /** It goes on to the limit, now or in its turn. */
+    private void offer(Task task) {
         tags.clear();
         task.addLimitTagsTo(tags);
         if (tags.isEmpty()) noteAnotherCall();
@@ -95,22 +107,21 @@ final class CrowdLines {
             }
             if (line.waiting.isEmpty()) {
                 line.standingSinceNanos = limit.nowNanos();
+                line.growthSeen = growth;
                 standing.add(line);
             }
             line.waiting.add(task);
             line.hasBeenLong |= line.waiting.size() > FEW;
-            return true;
+            return;
         }
-        enter(task);
-        return false;
+        sendOn(task);
     }
 
     void noteAnotherCall() {
         othersSeenNanos = reviewedNanos;
     }
 
-    /** It has ended, or goes on without a place. */
-    void leave(Task task) {
+    private void leave(Task task) {
         Line[] own = task.lines;
         if (own == null) return;
         task.lines = null;
@@ -125,13 +136,10 @@ final class CrowdLines {
     }
 
     void onAnswer(boolean prompt) {
-        for (int i = 0; i < standing.size(); i++) {
-            Line line = standing.get(i);
-            line.window = Math.max(LEAST, Math.min(line.inFlight + 1, line.window + (prompt ? GROWTH : -DECLINE)));
-        }
+        growth += prompt ? GROWTH : -DECLINE;
     }
 
-    void review(long nowNanos) {
+    private void review(long nowNanos) {
         reviewedNanos = nowNanos;
         for (Line line : standing) {
             if (nowNanos - line.standingSinceNanos >= BURST_NANOS && line.doublings < MOST_DOUBLINGS) line.doublings++;
@@ -144,14 +152,14 @@ final class CrowdLines {
     }
 
     /** In the line of each of {@link #tags}. */
-    private void enter(Task task) {
-        if (tags.isEmpty()) return;
-        Line[] own = new Line[tags.size()];
+    private void sendOn(Task task) {
+        Line[] own = tags.isEmpty() ? NONE : new Line[tags.size()];
         for (int i = 0; i < own.length; i++) {
             own[i] = lines.computeIfAbsent(tags.get(i), Line::new);
             own[i].inFlight++;
         }
         task.lines = own;
+        onward.accept(task);
     }
 
     private boolean hasRoom(Line line) {
@@ -181,6 +189,8 @@ final class CrowdLines {
     }
 
     private void release(Line line, int index) {
+        line.window = Math.max(LEAST, Math.min(line.inFlight + 2, line.window + growth - line.growthSeen));
+        line.growthSeen = growth;
         while (line.waiting != null && hasRoom(line)) {
             Task next = line.waiting.remove();
             boolean wasLast = line.waiting.isEmpty();
@@ -188,8 +198,7 @@ final class CrowdLines {
             if (!next.isDone()) {
                 tags.clear();
                 next.addLimitTagsTo(tags);
-                enter(next);
-                limit.startOrQueue(next);
+                sendOn(next);
             }
             if (wasLast) break;
         }

@@ -66,7 +66,7 @@ public abstract class Task {
 
     public static void addTag(Limit limit, List<String> tags) {
         String tag = tagOf(limit);
-        if (tag != null && tags.size() < MOST_LIMIT_TAGS && !tags.contains(tag)) tags.add(tag);
+        if (tag != null && tags.size() < MOST_LIMIT_TAGS) tags.add(tag);
     }
 
     public static void addTags(Query query, List<String> tags) {
@@ -92,7 +92,7 @@ public abstract class Task {
         if (!hasPlace || offeredTo == null) return;
         hasPlace = false;
         offeredTo.onReleased(this);
-        offeredTo.crowds.leave(this);
+        offeredTo.crowds.onLeave.accept(this);
     }
 
     /** It is over. Returns false if it was already, and so has been answered. */
@@ -105,7 +105,7 @@ public abstract class Task {
         limit = null;
         offeredTo.underWay--;
         if (hasPlace) offeredTo.onReleased(this);
-        offeredTo.crowds.leave(this);
+        offeredTo.crowds.onLeave.accept(this);
         return first;
     }
 }

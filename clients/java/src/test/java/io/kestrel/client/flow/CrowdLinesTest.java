@@ -42,7 +42,7 @@ class CrowdLinesTest {
         }
 
         assertThat(started).isEqualTo(crowd);
-        assertThat(limit.hasWaiting()).isFalse();
+        assertThat(limit.underWay()).isZero();
     }
 
     @Test
