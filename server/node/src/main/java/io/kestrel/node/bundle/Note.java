@@ -2,13 +2,12 @@ package io.kestrel.node.bundle;
 
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.FindingsDigest;
-import io.kestrel.sequencer.flat.FlatGroup;
+import io.kestrel.sequencer.flat.QuestionChecksum;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +23,9 @@ public record Note(String witness, long subject, FindingsDigest digest) {
         return new Note(witness, subjectOf(findings), findings.digest());
     }
 
-    /** Most appends have the same digest, that of finding nothing. This tells which bytes were looked up, and as of where. */
+    /** Most appends have the same digest, that of finding nothing. This tells what was looked up, and as of where. */
     public static long subjectOf(Findings findings) {
-        FlatGroup group = findings.group();
-        var checksum = new CRC32C();
-        checksum.update(group.bytes(), group.offset(), group.length());
-        return findings.asOf() << Integer.SIZE | checksum.getValue();
+        return findings.asOf() << Integer.SIZE | Integer.toUnsignedLong(QuestionChecksum.of(findings.group()));
     }
 
     /** @param notes by the places of their appends, with null where there is none */

@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Peers;
 import io.kestrel.log.batch.ChainHead;
@@ -9,11 +9,11 @@ import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Note;
 import io.kestrel.node.bundle.WitnessWire;
+import io.kestrel.node.confirm.BareBody;
 import io.kestrel.node.previous.PreviousPeers;
 import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Deadlines;
-import io.kestrel.sequencer.flat.FlatGroup;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -52,6 +52,8 @@ final class Witnesses {
 
     /** A new wait moves an average by this part of the difference. */
     private static final int SMOOTHING = 4;
+
+    private static final int TYPICAL_BARE_BYTES = 400;
 
     private static final class Voter {
         /** When each of its open calls began, oldest first. */
@@ -166,19 +168,15 @@ final class Witnesses {
         var question = WitnessWire.Question.newBuilder()
                 .setPosition(head.position())
                 .setTimestampMillis(head.timestampMillis());
-        int bytes = 0;
-        for (PendingAppend pending : appends) bytes += pending.group.length();
-        ByteBuffer bodies = ByteBuffer.allocate(bytes);
+        ByteString.Output bodies = ByteString.newOutput(TYPICAL_BARE_BYTES * appends.size());
         for (PendingAppend pending : appends) {
-            FlatGroup group = pending.group;
+            ByteBuffer body = BareBody.of(pending.group);
             question.addClients(pending.caller.client())
-                    .addIsLone(group.isLone())
-                    .addLengths(group.length());
-            bodies.put(group.bytes(), group.offset(), group.length());
+                    .addIsLone(pending.group.isLone())
+                    .addLengths(body.remaining());
+            bodies.write(body.array(), body.arrayOffset() + body.position(), body.remaining());
         }
-        return question.setBodies(UnsafeByteOperations.unsafeWrap(bodies.array()))
-                .build()
-                .toByteArray();
+        return question.setBodies(bodies.toByteString()).build().toByteArray();
     }
 
     private static List<@Nullable Note> notesIn(byte[] reply, int appends) {

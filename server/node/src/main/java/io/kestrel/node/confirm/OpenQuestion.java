@@ -3,11 +3,9 @@ package io.kestrel.node.confirm;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
-import io.kestrel.protocol.direct.BareGroup;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.FindingsDigest;
 import io.kestrel.sequencer.Waitlist;
-import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class OpenQuestion {
     /** A larger group is not laid out on the thread of a connection. */
     private static final int MOST_QUICK_BYTES = 16 << 10;
-
-    /** A smaller group is not worth a copy. */
-    private static final int LEAST_STRIPPED_BYTES = 256;
 
     /** Until the others are asked too. Many round trips, and little beside a client's timeout. */
     private static final long QUICK_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -68,7 +63,7 @@ final class OpenQuestion {
         this.openedNanos = nowNanos;
         this.resendNanos = nowNanos;
         this.waitlist = waitlist;
-        this.body = bodyOf(findings.group());
+        this.body = BareBody.of(findings.group());
         this.isLone = findings.group().isLone();
         this.asOf = findings.asOf();
         this.digest = findings.digest();
@@ -76,14 +71,6 @@ final class OpenQuestion {
         this.caller = caller;
         this.isQuick = bytes() <= MOST_QUICK_BYTES;
         this.callBytes = bytes();
-    }
-
-    /** Nobody is charged for a copy without the events' data, so one is made only if it is small beside the group. */
-    private static ByteBuffer bodyOf(FlatGroup group) {
-        ByteBuffer whole = ByteBuffer.wrap(group.bytes(), group.offset(), group.length());
-        if (group.length() < LEAST_STRIPPED_BYTES) return whole;
-        int mostBytes = Math.clamp(MOST_QUICK_BYTES, group.length() / 8, group.length() / 2);
-        return BareGroup.of(whole, group.isLone(), mostBytes);
     }
 
     int bytes() {
