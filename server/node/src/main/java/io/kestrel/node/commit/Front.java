@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Front implements AutoCloseable {
     /** After a bundle of this many appends the next one gathers for twice as long. */
-    private static final int BUSY_APPENDS = 64;
+    private static final int BUSY_APPENDS = 24;
 
     private record Lookup(PendingAppend pending, CompletableFuture<@Nullable Findings> findings) {}
 
