@@ -98,11 +98,15 @@ final class Residency {
         }
         warnOnce(lacking);
 
-        if (runs.stream().mapToLong(run -> run.bytes).sum() > bytes) meet(savings, runs, plan);
+        if (!hasRoomFor(runs)) meet(savings, runs, plan);
         offerOldFilters(oldest, all(oldest), plan);
         for (Run run : runs.reversed()) plan.offer(run, Part.BLOCKS, all(run));
         runs.forEach(plan::dropTheRest);
         return plan.loads;
+    }
+
+    boolean hasRoomFor(List<Run> runs) {
+        return runs.stream().mapToLong(run -> run.bytes).sum() <= bytes;
     }
 
     private void meet(List<Saving> savings, List<Run> runs, Plan plan) {

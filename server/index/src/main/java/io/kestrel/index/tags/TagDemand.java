@@ -1,5 +1,6 @@
 package io.kestrel.index.tags;
 
+import io.kestrel.index.api.TagNeed;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.tags.RunPartition.Part;
 import io.kestrel.log.io.CheckedFile;
@@ -18,7 +19,7 @@ import java.util.List;
  * Learns from look-ups which tags are worth memory, by their first word, such as {@code fan:}. It goes by the reads that they cause,
  * so tags that are asked for as often but share pages, as a show's seats do, earn far less. It is a hint, and changes no answer.
  */
-final class TagDemand {
+public final class TagDemand {
     /** One name in so many is watched. */
     private static final int SAMPLED = 16;
     /** Among those that are watched. Fewer may be the first reads of pages that then stay cached. */
@@ -30,6 +31,9 @@ final class TagDemand {
     private static final int HALF_LIFE_LOOK_UPS = 1 << 20;
 
     private static final int HALF_LIFE_MISSES = 1 << 12;
+    /** So that what only some of the busy voters name stays. */
+    private static final int ADOPTIONS_TO_FADE = 16;
+
     private static final String FILE = "tags-demand";
 
     /** What became of a look-up that a part in memory would answer. */
@@ -53,6 +57,10 @@ final class TagDemand {
             this.part = part;
         }
 
+        private boolean isDue() {
+            return reads >= LEAST_READS && lookUps > 0;
+        }
+
         private boolean covers(TermProbe probe, Part wanted) {
             return part == wanted
                     && prefix.length <= probe.length()
@@ -64,7 +72,7 @@ final class TagDemand {
 
     private final CheckedFile file;
     private final List<Need> needs = new ArrayList<>();
-    private int lookUps;
+    private long samples;
     private volatile int version;
     private int savedVersion;
 
@@ -87,7 +95,7 @@ final class TagDemand {
         while (at < needs.size() && !needs.get(at).covers(probe, part)) at++;
         if (at == needs.size() && met != Met.BY_THE_DISK) return;
         Need need = at < needs.size() ? needs.get(at) : admit(new Need(firstWord(probe), part));
-        boolean wasDue = need.reads >= LEAST_READS;
+        boolean wasDue = need.isDue();
         need.lookUps++;
         if (met != Met.BY_THE_PART) need.misses++;
         if (met == Met.BY_THE_DISK) need.reads++;
@@ -95,9 +103,8 @@ final class TagDemand {
             need.misses /= 2;
             need.reads /= 2;
         }
-        if (wasDue != (need.reads >= LEAST_READS)) version++;
-        if (++lookUps < HALF_LIFE_LOOK_UPS) return;
-        lookUps = 0;
+        if (wasDue != need.isDue()) version++;
+        if (++samples % HALF_LIFE_LOOK_UPS != 0) return;
         for (Need each : needs) each.lookUps /= 2;
         version++;
     }
@@ -127,7 +134,7 @@ final class TagDemand {
 
     synchronized List<Saving> savings() {
         return needs.stream()
-                .filter(need -> need.reads >= LEAST_READS && need.lookUps > 0)
+                .filter(Need::isDue)
                 .map(need -> new Saving(need, savedReads(need)))
                 .toList();
     }
@@ -142,15 +149,49 @@ final class TagDemand {
         int now = version;
         if (now == savedVersion) return;
         savedVersion = now;
-        file.write(encode());
+        file.write(encode(needs()));
     }
 
-    private synchronized byte[] encode() {
-        var out = ByteBuffer.allocate(Integer.BYTES + needs.size() * (2 + MOST_PREFIX_BYTES + 3 * Integer.BYTES));
+    /** It grows while look-ups come that teach it something. */
+    public synchronized long samples() {
+        return samples;
+    }
+
+    /** Those that are worth memory. */
+    public synchronized List<TagNeed> needs() {
+        return needs.stream()
+                .filter(Need::isDue)
+                .map(need -> new TagNeed(need.prefix, need.part == Part.COUNTS, need.lookUps, need.misses, need.reads))
+                .toList();
+    }
+
+    /** Takes over what another index has learned. What that one has not named fades. */
+    public synchronized void adopt(List<TagNeed> learned) {
+        if (learned.isEmpty()) return;
+        List<Need> before = needs.stream().filter(Need::isDue).toList();
+        for (Need need : needs) need.lookUps -= Math.ceilDiv(need.lookUps, ADOPTIONS_TO_FADE);
+        learned.stream().limit(MOST_NEEDS).forEach(this::take);
+        if (!before.equals(needs.stream().filter(Need::isDue).toList())) version++;
+    }
+
+    private void take(TagNeed other) {
+        if (other.prefix().length == 0 || other.prefix().length > MOST_PREFIX_BYTES) return;
+        Part part = other.isForCounts() ? Part.COUNTS : Part.FILTER;
+        Need need = needs.stream()
+                .filter(own -> own.part == part && Arrays.equals(own.prefix, other.prefix()))
+                .findAny()
+                .orElseGet(() -> admit(new Need(other.prefix(), part)));
+        need.lookUps = Math.clamp(other.lookUps(), 0, 2 * HALF_LIFE_LOOK_UPS);
+        need.misses = Math.clamp(other.misses(), 0, HALF_LIFE_MISSES);
+        need.reads = Math.clamp(other.reads(), 0, need.misses);
+    }
+
+    private static byte[] encode(List<TagNeed> saved) {
+        var out = ByteBuffer.allocate(Integer.BYTES + saved.size() * (2 + MOST_PREFIX_BYTES + 3 * Integer.BYTES));
         out.putInt(FILE.hashCode());
-        for (Need need : needs) {
-            out.put((byte) need.prefix.length).put(need.prefix).put((byte) (need.part == Part.COUNTS ? 1 : 0));
-            out.putInt(need.lookUps).putInt(need.misses).putInt(need.reads);
+        for (TagNeed need : saved) {
+            out.put((byte) need.prefix().length).put(need.prefix()).put((byte) (need.isForCounts() ? 1 : 0));
+            out.putInt(need.lookUps()).putInt(need.misses()).putInt(need.reads());
         }
         return Arrays.copyOf(out.array(), out.position());
     }
@@ -160,10 +201,7 @@ final class TagDemand {
         if (in.getInt() != FILE.hashCode()) return;
         while (in.hasRemaining()) {
             byte[] prefix = new byte[Byte.toUnsignedInt(in.get())];
-            Need need = admit(new Need(prefix, in.get(prefix).get() == 1 ? Part.COUNTS : Part.FILTER));
-            need.lookUps = in.getInt();
-            need.misses = in.getInt();
-            need.reads = in.getInt();
+            take(new TagNeed(prefix, in.get(prefix).get() == 1, in.getInt(), in.getInt(), in.getInt()));
         }
     }
 }

@@ -45,6 +45,7 @@ public final class TagSummaries implements DerivedStructure {
     private final IndexFiles files;
     private final TagDirectory directory;
     private final SummaryCache cache;
+    private final TagDemand demand;
     private final RunSearch search;
     private final Residency residency;
     private final RunUpkeep upkeep;
@@ -64,7 +65,7 @@ public final class TagSummaries implements DerivedStructure {
         long pageCacheBytes = options.tagDirectoryBytes() / 4;
         this.files = files;
         this.cache = new SummaryCache(options.summaryCacheBytes(), flushed.through());
-        var demand = new TagDemand(database.folder());
+        this.demand = new TagDemand(database.folder());
         this.search = new RunSearch(database, pageCacheBytes, demand, cache::offer);
         this.residency = new Residency(options, options.tagDirectoryBytes() - pageCacheBytes);
         try {
@@ -226,6 +227,14 @@ public final class TagSummaries implements DerivedStructure {
     /** False also after a start, until the counts that were in demand before it are in memory again. */
     public boolean isWarm() {
         return isWhole() && upkeep.isWarm();
+    }
+
+    public TagDemand demand() {
+        return demand;
+    }
+
+    public boolean fitInMemory() {
+        return residency.hasRoomFor(directory.chain().runs());
     }
 
     public int runs() {

@@ -23,6 +23,7 @@ public final class PeerServices {
     public static final int INDEX_DISPUTED = PeerNetwork.FIRST_NODE_SERVICE + 71;
     public static final int IS_INDEX_COLD = PeerNetwork.FIRST_NODE_SERVICE + 90;
     public static final int APPEND_WAITS = PeerNetwork.FIRST_NODE_SERVICE + 91;
+    public static final int TAG_DEMAND = PeerNetwork.FIRST_NODE_SERVICE + 92;
     public static final int OUTLINE_DIGEST = PeerNetwork.FIRST_NODE_SERVICE + 24;
     public static final int FEED = PeerNetwork.FIRST_NODE_SERVICE + 32;
     public static final int RELAYED_FRESH_HEAD = PeerNetwork.FIRST_NODE_SERVICE + 34;

@@ -23,12 +23,14 @@ public final class ColdIndexWatch implements AutoCloseable {
     private final LocalState state;
     private final Consensus consensus;
     private final PeerNetwork network;
+    private final TagDemandWatch tagDemand;
     private final Loop loop;
 
     public ColdIndexWatch(LocalState state, Consensus consensus, PeerNetwork network, Consumer<Throwable> onFatal) {
         this.state = state;
         this.consensus = consensus;
         this.network = network;
+        this.tagDemand = new TagDemandWatch(state, consensus, network);
         network.serve(
                 PeerServices.IS_INDEX_COLD,
                 _ -> CompletableFuture.completedFuture(
@@ -38,6 +40,7 @@ public final class ColdIndexWatch implements AutoCloseable {
     }
 
     private long turn() {
+        tagDemand.turn();
         if (state.isIndexCold()
                 && consensus.role() == NodeStatus.Role.FOLLOWER
                 && consensus.leader() instanceof Member leader) {
