@@ -153,7 +153,7 @@ public final class EventIndex implements AutoCloseable {
 
     /** Until then look-ups cost more, so the upkeep saves more processor time than it takes. */
     private boolean isUpkeepRoutine() {
-        return keyFilter.isWarm() && summaries.isWarm();
+        return keyFilter.isWarm() && summaries.isUpkeepRoutine();
     }
 
     /** Leaves it to the caller to drive the {@link #flusher()}, as a simulation does. */

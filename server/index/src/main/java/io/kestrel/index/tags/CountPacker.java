@@ -26,6 +26,8 @@ final class CountPacker {
     private final Varints.Writer counts = new Varints.Writer();
     private final List<byte[]> values = new ArrayList<>();
     private final Map<ByteBuffer, Integer> valueNumbers = new HashMap<>();
+    /** Numbers of values, by a cheap hash. Most tags have one of a few, and the map would take half of the time. */
+    private final int[] lately = new int[1024];
 
     // Of the chunk that is being filled.
     private final int[] shared = new int[CHUNK_ENTRIES];
@@ -65,10 +67,18 @@ final class CountPacker {
         summary.clear();
         source.addTo(summary);
         summary.writeCountsTo(counts.clear());
-        if (valueNumbers.get(ByteBuffer.wrap(counts.bytes(), 0, counts.size())) instanceof Integer known) return known;
-        values.add(counts.take());
-        valueNumbers.put(ByteBuffer.wrap(values.getLast()), values.size() - 1);
-        return values.size() - 1;
+        int slot = 0;
+        for (int at = 0; at < counts.size(); at++) slot = (31 * slot + counts.bytes()[at]) & (lately.length - 1);
+        if (values.isEmpty() || !isCounts(values.get(lately[slot])))
+            lately[slot] = valueNumbers.computeIfAbsent(ByteBuffer.wrap(counts.take()), value -> {
+                values.add(value.array());
+                return values.size() - 1;
+            });
+        return lately[slot];
+    }
+
+    private boolean isCounts(byte[] value) {
+        return Arrays.equals(value, 0, value.length, counts.bytes(), 0, counts.size());
     }
 
     private void endChunk() {

@@ -44,6 +44,12 @@ final class Residency {
             return partition.bytes(part) - planned;
         }
 
+        boolean sparesReads() {
+            return part == Part.COUNTS
+                    && partition().held(Part.BLOCKS) == null
+                    && run.standIns().isEmpty();
+        }
+
         RunPartition partition() {
             return run.partitions().get(number);
         }

@@ -76,6 +76,7 @@ final class RunUpkeep {
     private long unplannedBytes;
     private boolean loadedLast;
     private volatile boolean isWarm;
+    private volatile boolean sparesReads;
     private @Nullable FileStore disk;
 
     /** The free space that a build waits for, after one was given up. Otherwise 0. */
@@ -97,6 +98,7 @@ final class RunUpkeep {
         try {
             plan();
             if (loads.isEmpty()) onLoaded();
+            sparesReads = loads.peek() instanceof Residency.Load next && next.sparesReads();
             loadedLast = !loads.isEmpty() && !(loadedLast && isMergeUrgent());
             if (loadedLast) return load();
             return jobs.peek() instanceof Job job ? advance(job) : Work.NONE;
@@ -112,6 +114,11 @@ final class RunUpkeep {
     /** False after a start, until what was in demand before it is in memory again. */
     boolean isWarm() {
         return isWarm;
+    }
+
+    /** Whether it is packing counts for which look-ups read the disk meanwhile. */
+    boolean sparesReads() {
+        return sparesReads;
     }
 
     private void onLoaded() {

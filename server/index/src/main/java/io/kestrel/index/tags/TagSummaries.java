@@ -62,7 +62,7 @@ public final class TagSummaries implements DerivedStructure {
             IndexOptions options,
             IndexCheckpoint origin,
             IndexCheckpoint flushed) {
-        long pageCacheBytes = options.tagDirectoryBytes() / 4;
+        long pageCacheBytes = options.tagDirectoryBytes() / 16 * 3;
         this.files = files;
         this.cache = new SummaryCache(options.summaryCacheBytes(), flushed.through());
         this.demand = new TagDemand(database.folder());
@@ -227,6 +227,11 @@ public final class TagSummaries implements DerivedStructure {
     /** False also after a start, until the counts that were in demand before it are in memory again. */
     public boolean isWarm() {
         return isWhole() && upkeep.isWarm();
+    }
+
+    /** Whether look-ups cost no more while it waits. */
+    public boolean isUpkeepRoutine() {
+        return isWarm() && !upkeep.sparesReads();
     }
 
     public TagDemand demand() {
