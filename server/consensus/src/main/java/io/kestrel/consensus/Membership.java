@@ -15,6 +15,7 @@ import io.kestrel.model.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Takes an operator's request to add, replace or remove a voter or move leadership. Any voter takes it, and passes it to the leader.
@@ -23,6 +24,9 @@ import java.util.Objects;
 record Membership(VoterContext context, Raft raft, CoreDriver driver) {
     /** Catching up takes as long as the log is long. A leader that dies is noticed by its connection. */
     private static final Duration FORWARD_LIMIT = Duration.ofDays(7);
+
+    /** A spare that an operator has just seen ready says so here with its next offer. */
+    private static final Duration NEXT_OFFER = Duration.ofSeconds(2);
 
     void serve() {
         context.network()
@@ -86,11 +90,13 @@ record Membership(VoterContext context, Raft raft, CoreDriver driver) {
             throw invalid(id + " still runs on its disk. Stop it and empty its folder first.");
     }
 
-    private static void checkSpare(String id, SpareRegistry.Offer offer) {
-        Spare spare = offer.spare();
-        requireSameNode(id, spare.id(), spare.member().peerAddress());
+    private void checkSpare(String id, SpareRegistry.Offer offer) {
+        String address = offer.spare().member().peerAddress();
+        requireSameNode(id, offer.spare().id(), address);
         if (offer.objection() instanceof String objection) throw invalid(id + " cannot be used: " + objection);
-        if (spare.state() == Spare.State.CATCHING_UP) throw Raft.unavailable("the spare " + id + " is not ready yet");
+        BooleanSupplier isReady = () -> context.spares().presentAt(address) instanceof SpareRegistry.Offer latest
+                && latest.spare().state() != Spare.State.CATCHING_UP;
+        if (!context.await(NEXT_OFFER, isReady)) throw Raft.unavailable("the spare " + id + " is not ready yet");
     }
 
     private static void requireSameNode(String meant, String found, String address) {

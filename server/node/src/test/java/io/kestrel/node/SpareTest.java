@@ -4,11 +4,14 @@ import static io.kestrel.node.ScriptedNode.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
+import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.node.api.PeerServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -170,6 +175,38 @@ class SpareTest {
         nodes.start("n1");
         awaitVoting(SPARE);
         await(() -> nodes.status(SPARE).head().value() == 21);
+    }
+
+    @Test
+    void itStaysAReadReplicaUntilAMajorityHasConfirmedItsChain() {
+        foundWithASpare();
+        nodes.stop("n2");
+        var peers = new AtomicReference<PeerNetwork>();
+        nodes.start("n2", (options, log, network, onFatal) -> {
+            peers.set(network);
+            return Consensus.open(options, log, network, onFatal);
+        });
+        await(() -> nodes.status("n2").ready());
+        var questions = new AtomicInteger();
+        Objects.requireNonNull(peers.get()).serve(PeerServices.CHAIN_REPORT, _ -> {
+            questions.incrementAndGet();
+            return CompletableFuture.failedFuture(new IllegalStateException("n2 does not say"));
+        });
+        nodes.stop("n3");
+        var request = new AtomicReference<>(askToReplace("n3", SPARE));
+        await(() -> {
+            request.updateAndGet(last -> last.isCompletedExceptionally() ? askToReplace("n3", SPARE) : last);
+            return offersTo("n1").contains("replaces=n3");
+        });
+
+        // n1 asks too, but half as often.
+        questions.set(0);
+        await(() -> questions.get() >= 9);
+
+        assertThat(nodes.status(SPARE).role()).isEqualTo(NodeStatus.Role.REPLICA);
+        nodes.stop("n2");
+        nodes.start("n2");
+        awaitVoting(SPARE);
     }
 
     @Test

@@ -85,6 +85,25 @@ class ConsoleTest extends SecureProcessTest {
     }
 
     @Test
+    void aSpareHasARowAndIsMissedOnlyIfItDies() {
+        Browser browser = closedAfterwards(new Browser());
+        start(options(3).spares(1));
+        LocalNode spare = cluster.node("s4");
+        browser.open("http://" + cluster.node("n1").spec().http());
+        browser.awaitText("#members tr", "(?s)s4.*spare.*ready");
+        browser.awaitText("#facts div", "(?si)Spares ready.*1 of 1");
+
+        spare.kill();
+        browser.awaitText("#members tr", "(?s)s4.*spare.*silent");
+        browser.awaitText("#health", "1 of 4 nodes in trouble");
+
+        spare.start();
+        kestrel("member", "replace", "n3", "s4", spare.spec().peer()).succeeded();
+        browser.awaitText("#members tr", "(?s)s4.*(follower|leader).*ready");
+        browser.awaitText("#health", "healthy");
+    }
+
+    @Test
     void aDeadReadReplicaKeepsItsRowWhoeverJoinsAndALiveOneWithoutAMajority() {
         Browser browser = closedAfterwards(new Browser());
         cluster = closedAfterwards(LocalCluster.prepare(options(3).replicas(2)));

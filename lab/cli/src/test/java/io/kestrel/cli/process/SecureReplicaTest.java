@@ -65,6 +65,8 @@ class SecureReplicaTest extends SecureProcessTest {
                 .succeeded();
 
         assertThat(PromotionFixture.refusalOf(first())).contains("is a read replica's");
+        first().reconfigure(spec -> spec.plusArguments("--spare", "--replica-of", spec.peer()));
+        assertThat(PromotionFixture.refusalOf(first())).as("nor does a spare").contains("is a read replica's");
     }
 
     @Test

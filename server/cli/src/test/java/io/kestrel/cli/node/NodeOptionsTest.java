@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.cli.Main;
 import io.kestrel.cli.common.Address;
 import io.kestrel.cli.common.ExitCode;
+import io.kestrel.consensus.ConsensusOptions;
 import io.kestrel.model.Member;
 import io.kestrel.node.config.NodeConfig;
 import java.io.IOException;
@@ -65,6 +66,30 @@ class NodeOptionsTest {
                         new NodeSettings(Map.of(NodeSettings.variable(option), Boolean.toString(setting))));
         line.parseArgs((NAMES + String.join(" ", flags)).strip().split(" ", -1));
         return line.getCommandSpec().findOption(option.longestName()).<Boolean>getValue();
+    }
+
+    @Test
+    void aSpareHasAVotersSettingsHoweverItFindsItsCluster() {
+        String spare = NAMES + "--spare --rollback-tolerance 0 --replace-after-seconds 7 ";
+        for (String cluster : List.of("--voters a=127.0.0.1:1", "--replica-of 127.0.0.1:1")) {
+            NodeConfig config = parse(Map.of(), spare + cluster);
+
+            assertThat(config.tree().replicaOf()).containsExactly("127.0.0.1:1");
+            assertThat(config.peer().self().voter()).isFalse();
+            ConsensusOptions asVoter = config.asVoter().consensus();
+            assertThat(asVoter.rollbackTolerance()).hasValue(0);
+            assertThat(asVoter.replaceAfter()).hasSeconds(7);
+            assertThat(asVoter.voters()).containsOnlyKeys(cluster.startsWith("--voters") ? "a" : "n1");
+        }
+    }
+
+    @Test
+    void aSpareNeedsAClusterAndTheWholeLog() {
+        assertThatThrownBy(() -> parse(Map.of(), NAMES + "--spare")).hasMessageContaining("--voters, or --replica-of");
+        assertThatThrownBy(() -> parse(Map.of(), NAMES + "--spare --replica-of 127.0.0.1:1 --keep-local 7d"))
+                .hasMessageContaining("whole log");
+        assertThatThrownBy(() -> parse(Map.of(), NAMES + "--replace-after-seconds -1"))
+                .hasMessageContaining("0 or more");
     }
 
     @Test

@@ -91,7 +91,7 @@ public final class ReplicaFile {
         if (config.tree().isReadReplica() && hasVoterFiles(folder) && !isUnfinishedSpare) {
             throw new StartupException(
                     folder
-                            + " belongs to a voter. Nothing was changed. Leave out --replica-of, or give the read replica a new folder.");
+                            + " belongs to a voter. Nothing was changed. Leave out --replica-of and --spare, or give the read replica a new folder.");
         }
         return found;
     }
