@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.Invitation;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EntryFormat;
+import io.kestrel.log.batch.Fingerprint;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Vouch;
 import io.kestrel.node.api.PeerServices;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -210,20 +215,76 @@ class SpareTest {
     }
 
     @Test
-    void aCrashWhileItsFolderChangesLeavesASpare() {
+    void aCrashAfterAnyOfTheVotersFilesLeavesASpare() throws IOException {
         foundWithASpare();
-        var history = Objects.requireNonNull(nodes.status(SPARE).history());
         nodes.stop(SPARE);
-        DataFolder folder = DataFolder.inspect(nodes.disk(SPARE), "test", SPARE);
-        folder.saveIdentity(new Identity("test", SPARE, Identity.Stage.JOINED, history, Map.of(), true));
-        folder.saveVote(folder.bootVote());
-        folder.adoptLog();
+        Path before = nodes.disk(SPARE);
+        Path joined = nodes.copyDisk(SPARE);
+        DataFolder voter = DataFolder.inspect(nodes.disk("n1"), "test", "n1");
+        Identity founder = Objects.requireNonNull(voter.identity());
+        var at = new Fingerprint(0, 0, ChainHead.EMPTY);
+        new Invitation(founder.history(), founder.founders(), null, voter.lastCheckpoint(), at, false)
+                .writeTo(DataFolder.inspect(joined, "test", SPARE), "test", SPARE);
+        List<String> files =
+                List.of("identity", "vote", "vote-copy", "log/owner", "log/owned", "checkpoint-a", "checkpoint-b");
+
+        for (int written = 1; written <= files.size(); written++) {
+            for (String name : files.subList(0, written)) Files.copy(joined.resolve(name), before.resolve(name));
+            nodes.startSpare(SPARE);
+
+            assertThat(nodes.status(SPARE).role()).isEqualTo(NodeStatus.Role.REPLICA);
+            assertThat(files).noneMatch(name -> Files.exists(before.resolve(name)));
+            nodes.stop(SPARE);
+        }
+
+        nodes.startSpare(SPARE);
+        replaceN3();
+    }
+
+    @Test
+    void itReturnsAsAVoterWithNothingButItsLog() throws IOException {
+        foundWithASpare();
+        replaceN3();
+        nodes.sellThrough(SPARE, "seat:later");
+        nodes.stop(SPARE);
+        for (String name :
+                List.of("identity", "vote", "vote-copy", "log/owner", "log/owned", "checkpoint-a", "checkpoint-b"))
+            Files.delete(nodes.disk(SPARE).resolve(name));
 
         nodes.startSpare(SPARE);
 
-        assertThat(nodes.status(SPARE).role()).isEqualTo(NodeStatus.Role.REPLICA);
-        assertThat(Files.exists(nodes.disk(SPARE).resolve("identity"))).isFalse();
-        replaceN3();
+        assertThatItCounts(SPARE);
+    }
+
+    @Test
+    void itFollowsAVouchIntoTheNewHistoryAndThenTakesTheLostVotersPlace() throws IOException {
+        replaceAfter = Duration.ofSeconds(2);
+        nodes.found();
+        nodes.sellThrough("n1", "seat:1");
+        nodes.startSpare(SPARE);
+        await(() -> nodes.status(SPARE).ready());
+        UUID first = nodes.status(SPARE).history();
+        List.of(SPARE, "n1", "n2", "n3").forEach(nodes::stop);
+        for (String id : List.of("n1", "n2")) {
+            nodes.mount(id, nodes.copyDisk(id));
+            nodes.start(id);
+        }
+        nodes.startSpare(SPARE);
+
+        await(() -> nodes.status("n1").ready()
+                || nodes.node("n1")
+                        .administration()
+                        .vouch(Vouch.of(false, false, true))
+                        .handle((_, failure) -> failure == null)
+                        .join());
+
+        await(() -> nodes.status("n1").members().stream()
+                .noneMatch(member -> member.id().equals("n3")));
+        assertThatItCounts(SPARE);
+        assertThat(nodes.status(SPARE).history()).isNotEqualTo(first);
+        assertThat(nodes.status(SPARE).ancestors())
+                .isEqualTo(nodes.status("n1").ancestors())
+                .isNotEmpty();
     }
 
     @Test
