@@ -38,16 +38,18 @@ final class RunReader implements Summaries {
 
     @Override
     public boolean next() throws IOException {
-        if (!entries.hasNext() && !nextBlock()) return false;
+        boolean isFirst = !entries.hasNext();
+        if (isFirst && !nextBlock()) return false;
         int shared = (int) entries.next();
         int own = (int) entries.next();
         int summaryBytes = (int) entries.next();
+        if (audits && !isFirst && !followsTheLast(shared, own)) throw outOfReach();
         nameLength = shared + own;
         if (nameLength > name.length) name = Arrays.copyOf(name, nameLength);
         System.arraycopy(blocks, entries.position(), name, shared, own);
         summaryAt = entries.position() + own;
         entries.skip(own + summaryBytes);
-        if (audits && !isWithinReach()) throw outOfReach();
+        if (audits && !isWithinReach(isFirst || !entries.hasNext())) throw outOfReach();
         return true;
     }
 
@@ -84,10 +86,17 @@ final class RunReader implements Summaries {
             throw new DamagedIndexException(run.file + ": its copy in memory has changed");
     }
 
-    private boolean isWithinReach() {
-        return PartitionFilter.mayHold(filter, PartitionFilter.hash(name, nameLength))
-                && Fences.pieceFor(fences, 0, name, nameLength) == block
-                && run.partitionFor(name, nameLength) == partition;
+    private boolean followsTheLast(int shared, int own) {
+        int at = entries.position();
+        return shared <= nameLength && Arrays.compareUnsigned(blocks, at, at + own, name, shared, nameLength) > 0;
+    }
+
+    /** A block's names are in order. So if the fences lead to it for its two ends, they do for all. */
+    private boolean isWithinReach(boolean isAnEnd) {
+        if (!PartitionFilter.mayHold(filter, PartitionFilter.hash(name, nameLength))) return false;
+        return !isAnEnd
+                || (Fences.pieceFor(fences, 0, name, nameLength) == block
+                        && run.partitionFor(name, nameLength) == partition);
     }
 
     @Override

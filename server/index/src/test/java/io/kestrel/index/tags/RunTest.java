@@ -230,6 +230,23 @@ class RunTest {
     }
 
     @Test
+    @SuppressWarnings("unchecked")
+    void aFenceThatIsWrongEitherWayGetsIntoNoRun() throws Exception {
+        var postings = new TreeMap<byte[], List<Posting>>(Arrays::compareUnsigned);
+        for (int seat = 0; seat < 4000; seat++)
+            postings.put(new byte[] {1, (byte) (seat >> 8), (byte) seat}, List.of(new Posting(1, 10 + seat)));
+        for (int error : new int[] {-1, 1}) {
+            try (var writer = new RunWriter(folder, new Span(boundary(0), boundary(1)), true, new Listed(postings))) {
+                writer.copy(Integer.MAX_VALUE);
+                byte[] fence = ((List<byte[]>) field(field(writer, "blockFences"), "names")).get(1);
+                fence[fence.length - 1] += (byte) error;
+
+                assertThatThrownBy(writer::finish).hasMessageContaining("a look-up would miss");
+            }
+        }
+    }
+
+    @Test
     void aFlippedBitInItsListOfPartitionsSendsNoNameToAnother() throws IOException, ReflectiveOperationException {
         var postings = makeUp(new SplittableRandom(1), 30_000, 0);
         Run run = write(0, 1, new Listed(postings));
