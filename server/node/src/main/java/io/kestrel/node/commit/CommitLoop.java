@@ -91,6 +91,7 @@ final class CommitLoop implements AutoCloseable {
     private final Runner loop;
     private final AtomicLong rounds = new AtomicLong();
     private final RuleActivity ruleActivity = new RuleActivity();
+    private BatchLimit batchLimit = new BatchLimit();
     private long dueNanos;
     private long eventlessDueNanos;
     private long draftMillis = NOT_FIXED;
@@ -233,14 +234,17 @@ final class CommitLoop implements AutoCloseable {
         if (!sequenced.refersTo(epoch)) {
             sequenced = new WeakReference<>(epoch);
             order.onNewEpoch();
+            batchLimit = new BatchLimit();
         }
         long tipBefore = sequencer.tip();
         draftMillis = NOT_FIXED;
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
+        long mostDraftBytes = batchLimit.bytes(epoch.inFlight::hasCommitted, env.nanoTime());
 
         while (bytes < tuning.batchBytes()
+                && draft.sizeBytes() < mostDraftBytes
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && takeUntilDue(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
@@ -378,6 +382,7 @@ final class CommitLoop implements AutoCloseable {
                 "sealed through %d but sequenced through %d",
                 epoch.tip.position(),
                 sequencer.tip());
+        batchLimit.onProposed(epoch.tip, plainBytes);
         if (epoch.inFlight.add(new Round(epoch.tip, true, decided)))
             proposer.propose(batch, plainBytes, () -> epochs.restart(epoch));
     }
