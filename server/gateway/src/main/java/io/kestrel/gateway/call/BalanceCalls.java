@@ -12,7 +12,6 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.Selection;
 import io.kestrel.node.api.BalanceScan;
 import io.kestrel.node.api.Caller;
-import io.kestrel.node.api.EventStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -29,7 +28,7 @@ public final class BalanceCalls {
     private static final long MOST_MILLIS_IN_TURN = 250;
 
     private final Call call;
-    private final EventStore store;
+    private final AdmissionControl admission;
     private final Caller caller;
     private final Function<Runnable, PagePool.Slot> openSlot;
 
@@ -46,9 +45,9 @@ public final class BalanceCalls {
         }
     }
 
-    BalanceCalls(Call call, EventStore store, Caller caller, Function<Runnable, PagePool.Slot> openSlot) {
+    BalanceCalls(Call call, AdmissionControl admission, Caller caller, Function<Runnable, PagePool.Slot> openSlot) {
         this.call = call;
-        this.store = store;
+        this.admission = admission;
         this.caller = caller;
         this.openSlot = openSlot;
     }
@@ -73,7 +72,8 @@ public final class BalanceCalls {
         BalanceScan scan = call.numbering()
                 .reaching(
                         consistency,
-                        wanted -> permit.stillHoldsFor(wanted, store.balances(query, resume, wanted, caller)),
+                        wanted ->
+                                permit.stillHoldsFor(wanted, admission.store().balances(query, resume, wanted, caller)),
                         BalanceScan::head)
                 .join();
         ScopeCheck.require(permit, scan.rule());
@@ -88,9 +88,10 @@ public final class BalanceCalls {
     /** Hands over every page after that tag, as fast as the client takes them. */
     public void send(BalanceScan scan, String afterTag, Sink sink) {
         var sentAtNanos = new AtomicLong(System.nanoTime());
-        try (PagePool.Slot slot = openSlot.apply(call.keepAlive(sentAtNanos, sink::keepAlive))) {
+        try (PagePool.Slot slot = openSlot.apply(call.keepAlive(sentAtNanos, sink::keepAlive));
+                BalanceScan.Pages pages = scan.open(admission.pages().newShare())) {
             for (String after = afterTag; after != null; ) {
-                BalanceScan.Page page = pageAfter(scan, after, slot, sink);
+                BalanceScan.Page page = pageAfter(pages, after, slot, sink);
                 call.numbering().requireCurrent();
                 slot.requireOpen();
                 after = page.searchedTo();
@@ -104,14 +105,14 @@ public final class BalanceCalls {
     }
 
     /** It is read only once there is room for it. One that takes long gives its turn to other streams meanwhile. */
-    private static BalanceScan.Page pageAfter(BalanceScan scan, String tag, PagePool.Slot slot, Sink sink) {
+    private static BalanceScan.Page pageAfter(BalanceScan.Pages pages, String tag, PagePool.Slot slot, Sink sink) {
         ToLongFunction<CompletableFuture<BalanceScan.Page>> bytesOf = page -> page.state() == Future.State.SUCCESS
                 ? page.resultNow().message().length + (long) page.resultNow().rows() * sink.heldBytesARow()
                 : 0;
         var wasCharged = new AtomicBoolean();
         CompletableFuture<BalanceScan.Page> page = slot.await(
                 () -> {
-                    CompletableFuture<BalanceScan.Page> begun = scan.pageAfter(tag);
+                    CompletableFuture<BalanceScan.Page> begun = pages.after(tag);
                     wasCharged.set(awaitBriefly(begun));
                     return begun;
                 },

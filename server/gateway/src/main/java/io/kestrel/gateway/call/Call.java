@@ -370,7 +370,7 @@ public final class Call {
     }
 
     public BalanceCalls balances() {
-        return new BalanceCalls(this, admission.store(), caller, this::openSlot);
+        return new BalanceCalls(this, admission, caller, this::openSlot);
     }
 
     public FollowUpCalls followUps(Administration admin) {

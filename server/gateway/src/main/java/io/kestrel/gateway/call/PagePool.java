@@ -78,6 +78,11 @@ final class PagePool {
         return slot;
     }
 
+    /** For pages that are kept on behalf of several readers. */
+    MemoryAccount.Share newShare() {
+        return group.newShare();
+    }
+
     /** A page's array has room to spare, and short tags and metadata take more on the wire than in the log. */
     private static long heldBy(long pageBytes) {
         return AnswerSize.COPIES * pageBytes * 5 / 4;

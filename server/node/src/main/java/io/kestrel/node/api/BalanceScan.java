@@ -2,6 +2,7 @@ package io.kestrel.node.api;
 
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
+import io.kestrel.node.admission.MemoryAccount;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,14 @@ public interface BalanceScan {
     /** As it was at the head. */
     Rule rule();
 
-    /** Does not block. A page is no larger than one of events. */
-    CompletableFuture<Page> pageAfter(String tag);
+    /** @param forSharing is charged for the pages that the node keeps for other readers, until the last reader has closed */
+    Pages open(MemoryAccount.Share forSharing);
+
+    interface Pages extends AutoCloseable {
+        /** Does not block. A page is no larger than one of events. */
+        CompletableFuture<Page> after(String tag);
+
+        @Override
+        void close();
+    }
 }

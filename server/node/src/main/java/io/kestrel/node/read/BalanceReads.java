@@ -9,6 +9,7 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.BalanceScan;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
@@ -112,7 +113,22 @@ public final class BalanceReads {
         }
 
         @Override
-        public CompletableFuture<Page> pageAfter(String tag) {
+        public Pages open(MemoryAccount.Share forSharing) {
+            shared.enter(forSharing);
+            return new Pages() {
+                @Override
+                public CompletableFuture<Page> after(String tag) {
+                    return pageAfter(tag);
+                }
+
+                @Override
+                public void close() {
+                    shared.leave();
+                }
+            };
+        }
+
+        private CompletableFuture<Page> pageAfter(String tag) {
             if (!readiness.isReady()) return CompletableFuture.failedFuture(readiness.refusal());
             var key = new SharedBalances.PageKey(question, head.value(), tag, indexed.generation());
             return shared.page(

@@ -2,6 +2,8 @@ package io.kestrel.node.read;
 
 import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Rule;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.BalanceScan.Page;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,7 +47,8 @@ final class SharedBalances {
     private final LinkedHashMap<Question, Listing> newest = new LinkedHashMap<>();
     private final Map<PageKey, CompletableFuture<Page>> underWay = new HashMap<>();
     private final LinkedHashMap<PageKey, Kept> kept = new LinkedHashMap<>();
-    private long keptBytes;
+    private Charge charge = Charge.NONE;
+    private int readers;
 
     SharedBalances(long mostBytes, LongSupplier nanoTime) {
         this.mostBytes = mostBytes;
@@ -67,6 +70,17 @@ final class SharedBalances {
         newest.putLast(question, new Listing(presentHead, nowNanos, false));
         if (newest.size() > 1 + mostBytes / MOST_QUESTION_BYTES) newest.pollFirstEntry();
         return OptionalLong.of(presentHead);
+    }
+
+    /** Pages are kept only while somebody reads. */
+    synchronized void enter(MemoryAccount.Share forPages) {
+        if (readers++ == 0) charge = forPages.open();
+    }
+
+    synchronized void leave() {
+        if (--readers > 0) return;
+        kept.clear();
+        charge.release();
     }
 
     /** @param read does not block */
@@ -93,10 +107,15 @@ final class SharedBalances {
                     (_, listing) -> new Listing(
                             listing.head(), listing.beganNanos(), listing.hasEnded() || listing.head() == key.head()));
         var entry = new Kept(page, bytesOf(key, page));
-        kept.put(key, entry);
-        keptBytes += entry.bytes();
-        while (keptBytes > mostBytes && kept.pollFirstEntry() instanceof Map.Entry<PageKey, Kept> oldest)
-            keptBytes -= oldest.getValue().bytes();
+        if (readers > 0 && makeRoomFor(entry.bytes())) kept.put(key, entry);
+    }
+
+    private boolean makeRoomFor(long bytes) {
+        while (charge.bytes() + bytes > mostBytes || !charge.tryGrow(bytes)) {
+            if (!(kept.pollFirstEntry() instanceof Map.Entry<PageKey, Kept> oldest)) return false;
+            charge.resize(charge.bytes() - oldest.getValue().bytes());
+        }
+        return true;
     }
 
     private static long bytesOf(PageKey key, Page page) {

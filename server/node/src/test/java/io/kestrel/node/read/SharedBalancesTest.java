@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Rule;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.BalanceScan.Page;
 import io.kestrel.node.read.SharedBalances.PageKey;
 import io.kestrel.node.read.SharedBalances.Question;
@@ -12,15 +13,41 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SharedBalancesTest {
     private static final long AN_HOUR = TimeUnit.HOURS.toNanos(1);
     private static final Question MAP = question("seat:gig/");
 
+    private final MemoryAccount memory = new MemoryAccount(1 << 30, 0);
     private final AtomicLong nanos = new AtomicLong();
     private final SharedBalances shared = new SharedBalances(1 << 20, nanos::get);
     private final List<CompletableFuture<Page>> reads = new ArrayList<>();
+
+    @BeforeEach
+    void beginToRead() {
+        shared.enter(memory.newGroup(false).newShare());
+    }
+
+    @Test
+    void keptPagesAreChargedAndGoWithTheLastReader() {
+        shared.enter(memory.newGroup(false).newShare());
+        assertThat(page(MAP, 10, "", 0)).isNotDone();
+        reads.getLast().complete(new Page(new byte[600 << 10], 1, "a"));
+        shared.leave();
+        assertThat(memory.usedBytes()).isGreaterThan(600 << 10);
+
+        assertThat(page(MAP, 10, "a", 0)).isNotDone();
+        shared.leave();
+        reads.getLast().complete(new Page(new byte[1], 1, null));
+        assertThat(memory.usedBytes()).isZero();
+
+        shared.enter(new MemoryAccount(1 << 20, 0).newGroup(false).newShare());
+        assertThat(page(MAP, 10, "", 0)).isNotDone();
+        reads.getLast().complete(new Page(new byte[600 << 10], 1, "a"));
+        assertThat(page(MAP, 10, "", 0)).as("the account had no room for it").isNotDone();
+    }
 
     @Test
     void aCrowdOnABusyLogCostsTwoListings() {
