@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class BalanceCalls {
     /** A page takes far less, unless it is a long walk. */
     private static final long MOST_MILLIS_IN_TURN = 250;
+
+    /** How often a reader that waits for its time sees to its call. */
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Call call;
     private final AdmissionControl admission;
@@ -85,30 +89,61 @@ public final class BalanceCalls {
         return Query.of(new Query.Item(query.types(), List.of()));
     }
 
-    /** Hands over every page after that tag, as fast as the client takes them. */
+    /** Hands over every page after that tag, as fast as the client takes them and the node's pace allows. */
     public void send(BalanceScan scan, String afterTag, Sink sink) {
         var sentAtNanos = new AtomicLong(System.nanoTime());
         try (PagePool.Slot slot = openSlot.apply(call.keepAlive(sentAtNanos, sink::keepAlive));
                 BalanceScan.Pages pages = scan.open(admission.pages().newShare())) {
-            for (String after = afterTag; after != null; ) {
-                BalanceScan.Page page = pageAfter(pages, after, slot, sink);
-                call.numbering().requireCurrent();
-                slot.requireOpen();
-                after = page.searchedTo();
-                if (page.rows() == 0 && after != null) continue;
-                sink.accept(page.message());
-                sentAtNanos.set(System.nanoTime());
+            for (Step step = new Step(afterTag, null); step.after() instanceof String after; ) {
+                if (step.booking() instanceof Booking booking) await(booking, slot);
+                step = trySend(pageAfter(pages, after, slot, sink), step, slot, sink, sentAtNanos);
                 call.awaitWritable();
                 slot.sent();
             }
         }
     }
 
+    /** @param after null once the last page has been sent */
+    private record Step(@Nullable String after, @Nullable Booking booking) {}
+
+    private record Booking(long bytes, long dueNanos) {}
+
+    /** A page that must wait for its time is let go meanwhile. One that comes so fast is shared, and can be had again. */
+    private Step trySend(BalanceScan.Page page, Step step, PagePool.Slot slot, Sink sink, AtomicLong sentAtNanos) {
+        call.numbering().requireCurrent();
+        slot.requireOpen();
+        if (step.booking() == null) {
+            long bytes = heldBytes(page, sink);
+            long dueNanos = admission.pages().pace.book(bytes, System.nanoTime());
+            if (dueNanos - System.nanoTime() > 0) return new Step(step.after(), new Booking(bytes, dueNanos));
+        }
+        if (page.rows() > 0 || page.searchedTo() == null) {
+            sink.accept(page.message());
+            sentAtNanos.set(System.nanoTime());
+        }
+        return new Step(page.searchedTo(), null);
+    }
+
+    private void await(Booking booking, PagePool.Slot slot) {
+        try {
+            while (booking.dueNanos() - System.nanoTime() > 0) {
+                LockSupport.parkNanos(Math.min(booking.dueNanos() - System.nanoTime(), LOOK_NANOS));
+                slot.requireOpen();
+            }
+        } catch (RuntimeException gone) {
+            admission.pages().pace.cancel(booking.bytes());
+            throw gone;
+        }
+    }
+
+    private static long heldBytes(BalanceScan.Page page, Sink sink) {
+        return page.message().length + (long) page.rows() * sink.heldBytesARow();
+    }
+
     /** It is read only once there is room for it. One that takes long gives its turn to other streams meanwhile. */
     private static BalanceScan.Page pageAfter(BalanceScan.Pages pages, String tag, PagePool.Slot slot, Sink sink) {
-        ToLongFunction<CompletableFuture<BalanceScan.Page>> bytesOf = page -> page.state() == Future.State.SUCCESS
-                ? page.resultNow().message().length + (long) page.resultNow().rows() * sink.heldBytesARow()
-                : 0;
+        ToLongFunction<CompletableFuture<BalanceScan.Page>> bytesOf =
+                page -> page.state() == Future.State.SUCCESS ? heldBytes(page.resultNow(), sink) : 0;
         var wasCharged = new AtomicBoolean();
         CompletableFuture<BalanceScan.Page> page = slot.await(
                 () -> {

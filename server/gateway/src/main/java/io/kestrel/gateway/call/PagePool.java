@@ -45,6 +45,8 @@ final class PagePool {
 
     private static final Duration NAP = Duration.ofNanos(50_000);
 
+    final PagePace pace = new PagePace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+
     private final MemoryAccount.Group group;
     /** Whoever holds it is the next to get room. */
     private final ReentrantLock firstInLine = new ReentrantLock(true);
