@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,24 @@ class BalancesTest extends RealProcessTest {
                 .until(end);
         ReadResult found = client.read(Read.of(lastMinutes));
         assertThat(found.first().events()).hasSize(4);
+    }
+
+    /** No summary counts such a type apart, so its events are walked, which is too long for the threads of the streams. */
+    @Test
+    void aBusyTagIsWalkedIfItsTypeHasNoCode() {
+        start(1);
+        KestrelClient client = client();
+        committed(client.append(Append.of(
+                IntStream.range(0, 1100).mapToObj(i -> Event.of("Type" + i)).toList())));
+        List<Event> steps = IntStream.range(0, 10_000)
+                .mapToObj(i -> Event.of(i % 4 == 0 ? "SeatReleased" : "SeatHeld", "seat:gig/standing"))
+                .toList();
+        for (int i = 0; i < 20; i++) committed(client.append(Append.of(steps)));
+        committed(client.append(Append.of(Event.of("SeatHeld", "seat:gig/z"))));
+        client.admin().setRule(ONE_A_SEAT);
+
+        assertThat(load(client).lines())
+                .containsExactly("seat:gig/standing 100000 SeatHeld 201100", "seat:gig/z 1 SeatHeld 201101");
     }
 
     @Test

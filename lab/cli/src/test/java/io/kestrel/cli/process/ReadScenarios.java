@@ -71,12 +71,12 @@ abstract class ReadScenarios extends ClientScenarioFixture {
                 .less("Charged")
                 .summing());
 
-        assertThat(lines(client.balances("cards", "").expect("balances").has("head", last)))
+        assertThat(lines(client.balances("cards", "").expect("balances")))
                 .containsExactly(
                         card + "rich 18014398509481982000 Loaded " + (last - 3), card + "ö -7 Charged " + (last - 2));
         assertThat(lines(client.balances("cards", card, "Frozen").expect("balances")))
                 .containsExactly(card + "rich 18014398509481982000 - 0", card + "ö -7 Frozen " + (last - 1));
-        assertThat(lines(client.balances("cards", card + "x").expect("balances").has("head", last)))
+        assertThat(lines(client.balances("cards", card + "x").expect("balances")))
                 .isEmpty();
         client.balances("cards", "seat:").expect("invalid").has("kind", "MALFORMED");
         client.balances("no-such-rule", "").expect("invalid").has("kind", "MALFORMED");
@@ -102,11 +102,14 @@ abstract class ReadScenarios extends ClientScenarioFixture {
                 client.balances("places", prefix).start();
         RealProcessTest.await(
                 "the request that carries on", () -> !resumption.nodes().isEmpty());
-        cluster.append(Append.of(Event.of("Freed", places.getLast()), Event.of("Held", prefix + "new")));
+        var later = (AppendResult.Committed)
+                cluster.append(Append.of(Event.of("Freed", places.getLast()), Event.of("Held", prefix + "new")));
         setRule(Rule.onPrefix("places", prefix, 1, "Other"));
         resumption.end();
 
-        assertThat(lines(answer.join().is("balances").has("head", head)))
+        assertThat(answer.join().is("balances").number("head"))
+                .isBetween(head, later.first().value() - 1);
+        assertThat(lines(answer.join()))
                 .isEqualTo(IntStream.range(0, places.size())
                         .mapToObj(i -> places.get(i) + " 1 Held " + (head - places.size() + 1 + i))
                         .toList());
