@@ -13,6 +13,7 @@ import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +51,19 @@ final class BundleLookUp {
      * wait {@link ColdLookUps#LONGEST_WAIT} for the disk. Such an append is for the {@link Resolver}.
      */
     CompletableFuture<@Nullable Findings> find(FlatGroup group, Caller caller) {
+        return Objects.requireNonNull(find(group, caller, true));
+    }
+
+    /** The same, but null if it needs the disk and may not read it. */
+    @Nullable
+    CompletableFuture<@Nullable Findings> find(FlatGroup group, Caller caller, boolean mayRead) {
         if (!Findings.mayBeHandedOn(group, rules) || (costly >= MOST_COSTLY && !Findings.areQuickToGather(group)))
             return NONE;
         try {
             return CompletableFuture.completedFuture(findBriefly(group, caller, () -> inMemory));
         } catch (OutOfTimeException miss) {
             if (!Findings.areQuickToGather(group)) costly++;
-            else if (!state.readiness().defersToOthers()) return new Cold(group, caller).begin(miss);
+            else if (!state.readiness().defersToOthers()) return mayRead ? new Cold(group, caller).begin(miss) : null;
             return NONE;
         }
     }

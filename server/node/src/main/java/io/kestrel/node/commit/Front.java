@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -24,14 +25,22 @@ import org.jspecify.annotations.Nullable;
  * comes while this node's index is disputed, damaged or slow.
  *
  * <p>The appends that need the disk do not hold up the others, and a witness is asked about them while this node's disk is read.
+ * They have a window and a queue of their own. Without those an overloaded disk would be given up on, and the leader's would have to
+ * read the same again.
  */
 final class Front implements AutoCloseable {
     /** After a bundle of this many appends the next one gathers for twice as long. */
     private static final int BUSY_APPENDS = 24;
 
+    /** A disk that takes this long over one window of reads is sick, and not just busy. */
+    private static final long SICK_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long SICKNESS_LASTS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Lookup(PendingAppend pending, CompletableFuture<@Nullable Findings> findings) {}
 
     private final FrontQueue waiting = new FrontQueue();
+    private final FrontQueue waitingForDisk = new FrontQueue();
     private final LocalState state;
     private final Workers workers;
     private final Witnesses witnesses;
@@ -39,12 +48,15 @@ final class Front implements AutoCloseable {
     private final OwnBundles own;
     private final Uplink uplink;
     private final BundleWindow window;
+    private final BundleWindow diskWindow;
     private final long bundleBytes;
     private final long intervalNanos;
     private final Runner loop;
 
     /** For bundles that the pool resolves, while this front's thread has more. */
     private final Semaphore helpers = new Semaphore(2);
+
+    private volatile long sickUntilNanos;
 
     Front(
             CommitTuning tuning,
@@ -62,6 +74,8 @@ final class Front implements AutoCloseable {
         this.intervalNanos = tuning.batchInterval().toNanos() / 2;
         this.loop = workers.env().newLoop("front", this::step, workers.onFatal());
         this.window = new BundleWindow(tuning.frontWindowBytes(), loop::wake);
+        this.diskWindow = new BundleWindow(tuning.frontWindowBytes() / 4, loop::signal);
+        this.sickUntilNanos = workers.env().nanoTime();
         this.own = own.apply(window);
         this.uplink = uplink.apply(window, loop::signal);
         loop.start();
@@ -73,33 +87,44 @@ final class Front implements AutoCloseable {
     }
 
     long shed() {
-        return waiting.shed();
+        return waiting.shed() + waitingForDisk.shed();
     }
 
     /** A lone append leaves at once. Then it rests, or bundles would shrink to a few appends. */
     private long step() {
-        if (waiting.isEmpty() && uplink.isEmpty()) return Loop.UNTIL_SIGNALLED;
+        if (waiting.isEmpty() && waitingForDisk.isEmpty() && uplink.isEmpty()) return Loop.UNTIL_SIGNALLED;
         long beganNanos = workers.env().nanoTime();
+
+        if (!waitingForDisk.isEmpty()) {
+            boolean hasRoom = window.hasRoom() && (diskWindow.hasRoom() || isDiskSick());
+            resolve(waitingForDisk.take(hasRoom ? bundleBytes : 0, beganNanos), diskWindow.hasRoom());
+        }
 
         List<PendingAppend> bundle = waiting.take(window.hasRoom() ? bundleBytes : 0, beganNanos);
         boolean isFull = bundle.size() >= FrontQueue.MOST_APPENDS || PendingAppend.weightOf(bundle) >= bundleBytes;
-        if (isFull && helpers.tryAcquire()) workers.checks().execute(() -> help(bundle));
-        else if (!bundle.isEmpty()) resolve(bundle);
+        boolean mayRead = diskWindow.hasRoom() && waitingForDisk.isEmpty();
+        if (isFull && helpers.tryAcquire()) workers.checks().execute(() -> help(bundle, mayRead));
+        else resolve(bundle, mayRead);
 
         if (uplink.ship() || isFull) return Loop.AGAIN;
         long restNanos = intervalNanos * (bundle.size() >= BUSY_APPENDS ? 2 : 1);
         return Math.max(Loop.AGAIN, restNanos - (workers.env().nanoTime() - beganNanos));
     }
 
-    private void help(List<PendingAppend> bundle) {
+    private void help(List<PendingAppend> bundle, boolean mayRead) {
         try {
-            resolve(bundle);
+            resolve(bundle, mayRead);
         } finally {
             helpers.release();
         }
     }
 
-    private void resolve(List<PendingAppend> bundle) {
+    private boolean isDiskSick() {
+        return workers.env().nanoTime() - sickUntilNanos < 0;
+    }
+
+    private void resolve(List<PendingAppend> bundle, boolean mayRead) {
+        if (bundle.isEmpty()) return;
         Destination to = leads.getAsBoolean() ? own : uplink;
         bundle.removeIf(pending -> !to.admits(pending));
         if (!(state.indexed().current() instanceof IndexView view && to.rulesFor(view) instanceof RuleSet rules)) {
@@ -116,7 +141,12 @@ final class Front implements AutoCloseable {
                 to.takeUnresolved(pending);
                 continue;
             }
-            var lookup = new Lookup(pending, index.find(pending.group, pending.caller));
+            var findings = index.find(pending.group, pending.caller, mayRead);
+            if (findings == null) {
+                waitForDisk(pending, to);
+                continue;
+            }
+            var lookup = new Lookup(pending, findings);
             if (!lookup.findings.isDone()) cold.add(lookup);
             else if (findingsOf(lookup) == null) to.takeUnresolved(pending);
             else warm.add(lookup);
@@ -125,6 +155,15 @@ final class Front implements AutoCloseable {
         ChainHead head = view.end().chain();
         if (!cold.isEmpty()) passOnCold(cold, head, to);
         if (!warm.isEmpty()) passOnWarm(warm, head, to);
+    }
+
+    private void waitForDisk(PendingAppend pending, Destination to) {
+        if (isDiskSick()) {
+            to.takeUnresolved(pending);
+        } else {
+            waitingForDisk.add(pending);
+            loop.signal();
+        }
     }
 
     private void passOnWarm(List<Lookup> warm, ChainHead head, Destination to) {
@@ -140,14 +179,23 @@ final class Front implements AutoCloseable {
         }));
     }
 
-    /** They take no room in the window yet, so that a slow disk holds up only those that need it. */
     private void passOnCold(List<Lookup> cold, ChainHead head, Destination to) {
+        long beganNanos = workers.env().nanoTime();
+        List<PendingAppend> appends = appendsOf(cold);
+        Runnable giveBack = diskWindow.take(PendingAppend.weightOf(appends));
         var notes = to.wantsWitness(true)
-                ? witnesses.ask(appendsOf(cold), head)
+                ? witnesses.ask(appends, head)
                 : CompletableFuture.completedFuture(Note.none(cold.size()));
-        workers.orFatal(
-                CompletableFuture.allOf(cold.stream().map(Lookup::findings).toArray(CompletableFuture<?>[]::new))
-                        .thenAcceptBoth(notes, (_, heard) -> passOn(cold, heard, head, to)));
+
+        var read = CompletableFuture.allOf(cold.stream().map(Lookup::findings).toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    long nowNanos = workers.env().nanoTime();
+                    if (nowNanos - beganNanos > SICK_DISK_NANOS) sickUntilNanos = nowNanos + SICKNESS_LASTS_NANOS;
+                });
+        workers.orFatal(read.thenAcceptBoth(notes, (_, heard) -> {
+            passOn(cold, heard, head, to);
+            giveBack.run();
+        }));
     }
 
     private static void passOn(List<Lookup> done, List<@Nullable Note> notes, ChainHead head, Destination to) {
