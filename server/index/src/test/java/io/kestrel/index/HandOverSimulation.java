@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
+import io.kestrel.index.api.TagNeed;
+import io.kestrel.index.encoding.Name;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.memtable.LogDigest;
@@ -96,6 +98,9 @@ final class HandOverSimulation implements AutoCloseable {
                 .withThreads(random.nextInt(1, 4));
         EventIndex opened =
                 EventIndex.openWithoutFlushing(medium.open(options), options, () -> durableThrough, history.origin);
+        // Too few of its questions read the disk for an index to learn this by itself.
+        if (options.threads() == 1)
+            opened.summaries().demand().adopt(List.of(new TagNeed(new byte[] {Name.TAG}, true, 100, 100, 100)));
         unindexed.clear();
         unindexed.addAll(history.after(opened.head()));
         views.clear();
