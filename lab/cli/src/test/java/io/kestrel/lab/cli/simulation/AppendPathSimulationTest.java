@@ -49,6 +49,12 @@ class AppendPathSimulationTest {
             "index: a look-up was cold",
             "index: a wrong one was audited",
             "path: adopted",
+            "path: witnessed",
+            "path: lateWitnesses",
+            "path: resolvedAlone",
+            "path: sentBack",
+            "path: shed",
+            "path: unplaced",
             "path: confirmed",
             "path: unconfirmed");
 

@@ -32,8 +32,9 @@ final class Cluster implements AutoCloseable {
         this.world = world;
         network = new Network(world);
         log = new ModelLog(world, network);
-        for (int voter = 1; voter <= world.plan.voters(); voter++) world.machines.add(new Machine("n" + voter, true));
-        if (world.plan.hasReplica()) world.machines.add(new Machine("r1", false));
+        for (int voter = 1; voter <= world.plan.voters(); voter++)
+            world.machines.add(new Machine("n" + voter, true, world.dice.oneIn(world.plan.previousOdds())));
+        if (world.plan.hasReplica()) world.machines.add(new Machine("r1", false, false));
         world.machines.forEach(this::start);
     }
 

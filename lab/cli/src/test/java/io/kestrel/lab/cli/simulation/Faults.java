@@ -1,5 +1,6 @@
 package io.kestrel.lab.cli.simulation;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Strikes the cluster while the load lasts. Each fault ends by itself, but for a wrong index, which only an audit ends. */
@@ -64,8 +65,7 @@ final class Faults {
         Machine victim = world.dice.oneIn(2) && cluster.log.leader() instanceof ModelConsensus leader
                 ? leader.machine
                 : world.dice.pick(world.machines);
-        if (!(victim.node instanceof Node node)
-                || (kind == Kind.WRONG_INDEX && (liar != null || world.plan.voters() == 1))) return;
+        if (!(victim.node instanceof Node node) || (kind == Kind.WRONG_INDEX && world.plan.voters() == 1)) return;
         long nanos = world.dice.millis(5, LONGEST_MILLIS);
         world.count(kind.counted());
         world.tell(() -> kind + " strikes " + victim + " for " + nanos / Timeline.MILLISECOND + " ms");
@@ -103,8 +103,11 @@ final class Faults {
                         () -> strike(world.dice.oneIn(3) ? Kind.HAND_OVER : Kind.FAILED_HAND_OVER));
             case SLOW_READS -> node.indexer.disk().slowDown(nanos);
             case WRONG_INDEX -> {
-                liar = victim;
-                victim.hasWrongIndex = true;
+                // Two wrong indexes could agree.
+                Machine only = Objects.requireNonNullElse(liar, victim);
+                liar = only;
+                if (world.dice.oneIn(3)) only.hasWrongIndex = true;
+                else shoppers.sellTwice(only, () -> only.hasWrongIndex = world.isStormy);
             }
         }
     }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stands between the node and its index. Some tags and keys are cold, and a wrong index has never heard of some. */
 record FaultyView(IndexView real, Disk disk, boolean mayRead) implements InvocationHandler {
+    static final String ALWAYS_LOST = "overlooked:";
+
     private static final int LOST_ONE_IN = 2;
     private static final String LOST = "never used";
 
@@ -129,6 +131,9 @@ record FaultyView(IndexView real, Disk disk, boolean mayRead) implements Invocat
             disk.loaded.add(name);
         }
         if (disk.isClosed) throw new IndexClosedException();
-        return disk.machine.hasWrongIndex && Math.floorMod(Digests.of(name), LOST_ONE_IN) == 0 ? LOST : name;
+        return disk.machine.hasWrongIndex
+                        && (name.startsWith(ALWAYS_LOST) || Math.floorMod(Digests.of(name), LOST_ONE_IN) == 0)
+                ? LOST
+                : name;
     }
 }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class Machine {
     final Member member;
 
+    /** It runs this release too, but says that it speaks only the previous one's protocol. */
+    final boolean isPrevious;
+
     /** Null while it is down. */
     @Nullable
     Node node;
@@ -16,7 +19,8 @@ final class Machine {
 
     boolean isIndexDisputed;
 
-    Machine(String id, boolean votes) {
+    Machine(String id, boolean votes, boolean isPrevious) {
+        this.isPrevious = isPrevious;
         member = new Member(id, id + ":1", "", "", votes);
     }
 

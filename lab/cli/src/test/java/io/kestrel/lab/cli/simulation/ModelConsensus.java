@@ -212,7 +212,7 @@ final class ModelConsensus implements Consensus {
     @Override
     public int writableFormat() {
         process.mayBePreempted();
-        return world.plan.speaksPrevious() ? EntryFormat.LEAST_SERVED : EntryFormat.NEWEST;
+        return world.plan.previousOdds() > 0 ? EntryFormat.LEAST_SERVED : EntryFormat.NEWEST;
     }
 
     @Override

@@ -5,16 +5,21 @@ import io.kestrel.consensus.peer.PeerNetwork.Handler;
 import io.kestrel.consensus.peer.PeerNetwork.Lane;
 import io.kestrel.consensus.peer.Peers;
 import io.kestrel.consensus.peer.Versions;
+import io.kestrel.lab.check.Promise;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.api.PeerServices;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Carries the nodes' calls, as bytes. It delays, loses, repeats and reorders them, and knows none of their formats. */
 final class Network {
@@ -50,6 +55,13 @@ final class Network {
         return world.time.now() < lossyUntil && world.dice.oneIn(odds);
     }
 
+    private Machine machineAt(String peerAddress) {
+        return world.machines.stream()
+                .filter(one -> one.member.peerAddress().equals(peerAddress))
+                .findAny()
+                .orElseThrow();
+    }
+
     long latency() {
         return world.dice.micros(30, 400);
     }
@@ -59,6 +71,8 @@ final class Network {
         private final Machine machine;
         private final SeededProcess process;
         private final Map<Integer, Handler> services = new HashMap<>();
+        private final Set<String> called = new HashSet<>();
+        private byte[] lastTestimony = {};
 
         Port(Machine machine, SeededProcess process) {
             this.machine = machine;
@@ -76,9 +90,10 @@ final class Network {
         }
 
         @Override
-        public Versions versionsAt(String peerAddress) {
+        public @Nullable Versions versionsAt(String peerAddress) {
+            if (!called.contains(peerAddress)) return null;
             int previous = Versions.PREVIOUS_PROTOCOL;
-            return world.plan.speaksPrevious()
+            return machineAt(peerAddress).isPrevious
                     ? new Versions("previous", previous, previous, EntryFormat.LEAST_SERVED)
                     : Versions.CURRENT;
         }
@@ -93,11 +108,12 @@ final class Network {
                 String peerAddress, Lane lane, int service, byte[] request, List<ByteBuffer> tail, Duration timeout) {
             process.mayBePreempted();
             var call = new PeerCall(this, service, join(request, tail), new CompletableFuture<>());
-            Machine target = world.machines.stream()
-                    .filter(one -> one.member.peerAddress().equals(peerAddress))
-                    .findAny()
-                    .orElseThrow();
-            world.count("calls of service " + service);
+            Machine target = machineAt(peerAddress);
+            called.add(peerAddress);
+            world.require(
+                    Promise.NO_CRASHES,
+                    !(target.isPrevious && service == PeerServices.WITNESSED_BUNDLE),
+                    () -> "the previous release was sent notes");
             if (!process.isAlive()) return call.reply;
             if (!(target.node instanceof Node callee) || garbles(30)) {
                 call.fail(latency(), false);
@@ -136,11 +152,22 @@ final class Network {
             });
         }
 
+        private byte[] mixUp(byte[] testimony) {
+            byte[] earlier = lastTestimony;
+            lastTestimony = testimony;
+            return world.plan.mixesUpNotes()
+                            && world.machines.stream().anyMatch(one -> one.hasWrongIndex)
+                            && world.strikes(2)
+                    ? earlier
+                    : testimony;
+        }
+
         private CompletableFuture<byte[]> handle(int service, byte[] buffer) {
             if (!(services.get(service) instanceof Handler handler))
                 throw new IllegalStateException("nobody serves " + service);
             try {
-                return handler.handleInPlace(ByteBuffer.wrap(buffer));
+                var reply = handler.handleInPlace(ByteBuffer.wrap(buffer));
+                return service == PeerServices.WITNESS ? reply.thenApply(this::mixUp) : reply;
             } catch (UnavailableException refusal) {
                 return CompletableFuture.failedFuture(refusal);
             }

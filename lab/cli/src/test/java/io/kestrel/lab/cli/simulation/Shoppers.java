@@ -71,6 +71,26 @@ final class Shoppers {
             world.time.after(dice.micros(100, 50_000), this::runErrand);
     }
 
+    /** Sells a seat, and then offers a rival for it to that node, behind a sale that nothing stands against. */
+    void sellTwice(Machine through, Runnable between) {
+        String seat = FaultyView.ALWAYS_LOST + made;
+        order(saleOf(seat))
+                .then(_ -> world.time.after(5 * Timeline.MILLISECOND, () -> {
+                    if (!(through.node instanceof Node node)) return;
+                    between.run();
+                    var connection = new Doors.Connection(node, 0);
+                    order(saleOf(seat + "-free")).through(connection).send();
+                    world.time.after(
+                            dice.micros(500, 2000),
+                            () -> order(saleOf(seat)).through(connection).send());
+                }))
+                .send();
+    }
+
+    private Group saleOf(String seat) {
+        return Group.of(append(event("Sold", seat)).onlyIf(Clause.noneEver(Query.tagged(seat))));
+    }
+
     void look() {
         order(Group.of(append(event("Viewed")))).send();
     }

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /** One seed's run: a load under faults, a calm in which every call must settle, and the history checker's verdict on all of it. */
@@ -60,10 +61,16 @@ public final class Simulation {
 
     /** Runs the seeds in turn, until {@code goesOn} says no. */
     public static void run(Path folder, long firstSeed, long seeds, Predicate<Outcome> goesOn) throws IOException {
+        run(folder, firstSeed, seeds, plan -> plan, goesOn);
+    }
+
+    private static void run(
+            Path folder, long firstSeed, long seeds, UnaryOperator<Plan> change, Predicate<Outcome> goesOn)
+            throws IOException {
         Path emptyFolder = Files.createDirectories(folder.resolve("index"));
         try (SegmentLog disk = SegmentLog.open(folder.resolve("log"), LogOptions.tiny())) {
             for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
-                var world = new World(seed, disk, emptyFolder);
+                var world = new World(seed, change, disk, emptyFolder);
                 try (var cluster = new Cluster(world)) {
                     if (!goesOn.test(new Simulation(world, cluster).run(seed))) return;
                 } catch (RuntimeException | AssertionError failure) {
@@ -74,12 +81,13 @@ public final class Simulation {
     }
 
     /** Zero if none does. It takes and gives only the JDK's types, for a caller in another class loader. */
-    public static long firstSeedThatBreaks(Path folder, String promise, int seeds) throws IOException {
+    public static long firstSeedThatBreaks(Path folder, String promise, String fault, int seeds) throws IOException {
         List<Long> found = new ArrayList<>();
         run(
                 folder,
-                1,
+                Long.getLong("seed", 1),
                 seeds,
+                plan -> plan.focusedOn(Faults.Kind.valueOf(fault)),
                 outcome -> !(outcome.broken.contains(Promise.valueOf(promise)) && found.add(outcome.seed)));
         return found.isEmpty() ? 0 : found.getFirst();
     }

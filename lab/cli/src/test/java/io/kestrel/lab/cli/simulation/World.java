@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** What all parts of one run share. */
 final class World {
@@ -29,10 +30,10 @@ final class World {
 
     private final boolean tells = Boolean.getBoolean("tell");
 
-    World(long seed, SegmentLog disk, Path emptyFolder) {
+    World(long seed, UnaryOperator<Plan> change, SegmentLog disk, Path emptyFolder) {
         this.emptyFolder = emptyFolder;
         this.dice = new Dice(seed);
-        this.plan = Plan.draw(dice);
+        this.plan = change.apply(Plan.draw(dice));
         this.disk = disk;
     }
 

@@ -3,6 +3,7 @@ package io.kestrel.lab.cli.torture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.read.FreshHead;
+import io.kestrel.sequencer.FindingsDigest;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -130,6 +131,10 @@ public final class BugPlanter implements ClassFileTransformer {
             }
         }
         return planted;
+    }
+
+    public static FindingsDigest.Match same() {
+        return FindingsDigest.Match.SAME;
     }
 
     public static CompletableFuture<FreshHead> anyHeadWillDo() {
