@@ -61,7 +61,7 @@ final class Faults {
 
     private void strike(Kind kind) {
         if (!world.isStormy) return;
-        if (kind != Kind.STRAGGLER) shoppers.rush();
+        if (kind != Kind.STRAGGLER && kind != Kind.WRONG_INDEX) shoppers.rush();
         Machine victim = world.dice.oneIn(2) && cluster.log.leader() instanceof ModelConsensus leader
                 ? leader.machine
                 : world.dice.pick(world.machines);

@@ -28,6 +28,7 @@ final class Network {
     private final World world;
     private final Map<Link, Long> cutUntil = new HashMap<>();
     private long lossyUntil;
+    private byte[] lastTestimony = {};
 
     Network(World world) {
         this.world = world;
@@ -72,7 +73,6 @@ final class Network {
         private final SeededProcess process;
         private final Map<Integer, Handler> services = new HashMap<>();
         private final Set<String> called = new HashSet<>();
-        private byte[] lastTestimony = {};
 
         Port(Machine machine, SeededProcess process) {
             this.machine = machine;
@@ -157,7 +157,7 @@ final class Network {
             lastTestimony = testimony;
             return world.plan.mixesUpNotes()
                             && world.machines.stream().anyMatch(one -> one.hasWrongIndex)
-                            && world.strikes(2)
+                            && !world.dice.oneIn(5)
                     ? earlier
                     : testimony;
         }
