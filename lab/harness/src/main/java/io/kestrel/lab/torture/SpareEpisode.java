@@ -4,7 +4,6 @@ import io.kestrel.disks.PowerCut;
 import io.kestrel.lab.check.HistoryWriter;
 import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.torture.load.Dice;
-import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.load.Workload;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.model.Member;
@@ -12,7 +11,6 @@ import io.kestrel.model.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** The leader gives a silent voter's place to a spare, with no order from an operator. It begins with a whole cluster. */
 record SpareEpisode(Rig rig, Workload workload, HistoryWriter history, Operator operator, Dice dice) {
@@ -22,46 +20,46 @@ record SpareEpisode(Rig rig, Workload workload, HistoryWriter history, Operator 
     private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(2);
 
     /** From the end of the second fault. */
-    private static final Duration TIME_TO_VOTE = REPLACE_AFTER.plusMinutes(1);
+    private static final Duration TIME_TO_VOTE = Duration.ofMinutes(1);
 
     /** Returns whether the spare votes, and the cluster has as many machines as before. */
     boolean play(Episode episode) {
         List<Machine> voters = rig.machines();
-        Machine spare = rig.addSpare();
-        workload.add(Rig.targetOf(spare));
-        boolean isReady = rig.recoversWithin(TIME_TO_CATCH_UP, () -> {
+        boolean isDeclared = rig.recoversWithin(TIME_TO_CATCH_UP, () -> {
             voters.forEach(operator::declareFormerDisksGone);
-            return spare.node().isReady()
-                    && voters.stream().allMatch(voter -> undeclaredDisks(voter).isEmpty());
+            return voters.stream().allMatch(voter -> undeclaredDisks(voter).isEmpty());
         });
-        if (!observe(isReady, spare + " did not become a spare that could be used")) return false;
-        spare.copyDisk();
+        if (!observe(isDeclared, "the former voters' disks could not be declared emptied")) return false;
 
+        // Before there is a spare, so that no voter which stalls on busy cores has been silent for longer.
         Machine lost = dice.percent(40) ? rig.leader().orElse(voters.getFirst()) : dice.oneOf(voters);
-        List<Machine> rest = rig.allBut(List.of(lost, spare));
+        List<Machine> rest = rig.allBut(List.of(lost));
         var machines = new MachineFaults(history, dice);
         Strike silence = dice.percent(50)
                 ? episode.add(Fault.PARTITION, new NetworkFaults(rig, dice).split(List.of(lost)))
                 : episode.add(Fault.KILL, machines.kill(List.of(lost)));
-        rig.recoversWithin(TIME_TO_VOTE, () -> hasBegun(rest, spare));
+        Machine spare = rig.addSpare();
+        workload.add(Rig.targetOf(spare));
+        rig.recoversWithin(
+                TIME_TO_CATCH_UP,
+                () -> spare.node().status().map(NodeStatus::history).isPresent());
+        spare.copyDisk();
+        rig.recoversWithin(TIME_TO_CATCH_UP, () -> hasBegun(rest, spare));
         dice.pause(0, 1_500);
         strikeTheSwap(episode, machines, spare, rest);
 
         boolean votes = rig.recoversWithin(TIME_TO_VOTE, () -> {
             rig.allBut(List.of(lost)).forEach(Machine::start);
-            return leaver(voters, rest, spare).isPresent();
+            List<String> now = votersBy(spare);
+            return now.contains(spare.id()) && !now.contains(lost.id());
         });
         // The voter that was replaced returns, and what it answers must still be right.
         episode.heal(silence);
         episode.heal(episode.add(Fault.SPARE_SWAP, new Strike(List.of(lost, spare), "", votes, () -> {})));
-        if (!observe(votes, spare + " took nobody's place during " + episode)) return false;
+        if (!observe(votes, spare + " did not take the place of " + lost + " during " + episode)) return false;
         dice.pause(2_000, 4_000);
-        Machine left =
-                Patience.within(TIME_TO_VOTE, () -> leaver(voters, rest, spare).isPresent())
-                        ? leaver(voters, rest, spare).orElse(lost)
-                        : lost;
-        workload.remove(left.id());
-        rig.discard(left);
+        workload.remove(lost.id());
+        rig.discard(lost);
         return true;
     }
 
@@ -95,16 +93,6 @@ record SpareEpisode(Rig rig, Workload workload, HistoryWriter history, Operator 
                 .anyMatch(witness -> votersBy(witness).contains(spare.id())
                         || listedBy(witness, "nodes").stream()
                                 .anyMatch(each -> each instanceof Map<?, ?> offer && offer.containsKey("replaces")));
-    }
-
-    /** On starved cores another voter may have been silent for longer. */
-    private static Optional<Machine> leaver(List<Machine> before, List<Machine> witnesses, Machine spare) {
-        if (!spare.node().isReady()) return Optional.empty();
-        return witnesses.stream()
-                .map(SpareEpisode::votersBy)
-                .filter(now -> now.contains(spare.id()) && now.size() == before.size())
-                .flatMap(now -> before.stream().filter(voter -> !now.contains(voter.id())))
-                .findFirst();
     }
 
     private static List<String> votersBy(Machine witness) {
