@@ -3,6 +3,9 @@ package io.kestrel.sequencer;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -15,6 +18,8 @@ import java.util.Arrays;
  */
 final class NameChains {
     static final int NONE = -1;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int TYPICAL_NAME_BYTES = 16;
 
@@ -104,8 +109,18 @@ final class NameChains {
         int at = starts[entry];
         requireIntact(at >= 0 && end <= text.length);
         int sum = (at + end) << Byte.SIZE;
-        for (; at < end; at++) sum ^= text[at] & 0xFF;
-        return sum;
+        if (end > text.length - Long.BYTES || at > end) {
+            for (; at < end; at++) sum ^= text[at] & 0xFF;
+            return sum;
+        }
+
+        // The same sum, eight bytes at a time.
+        long word = 0;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) word ^= (long) LONGS.get(text, at);
+        word ^= (long) LONGS.get(text, at) & ~(-1L << (Byte.SIZE * (end - at)));
+        word ^= word >>> 32;
+        word ^= word >>> 16;
+        return sum ^ ((int) (word ^ (word >>> 8)) & 0xFF);
     }
 
     static void requireIntact(boolean isIntact) {
