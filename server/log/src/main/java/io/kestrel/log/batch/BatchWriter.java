@@ -137,6 +137,11 @@ public final class BatchWriter {
      * @param format the newest that the cluster may write
      */
     public Batch seal(ChainHead previous, long term, long timestampMillis, int format) {
+        return finish(previous, timestampMillis, format).seal(previous, term);
+    }
+
+    /** All of {@link #seal} that has to happen on this writer's thread. The hash of {@code previous} need not be known yet. */
+    public Unsealed finish(ChainHead previous, long timestampMillis, int format) {
         check(!isEmpty(), "a batch holds something");
         check(!hasParts || format >= EntryFormat.COMPRESSED_BATCHES, "that format would drop a part of an append");
         hasParts = false;
@@ -152,17 +157,57 @@ public final class BatchWriter {
         eventCount = packersEvents = packersBytes = 0;
 
         packsAhead = format >= EntryFormat.COMPRESSED_BATCHES;
-        if (!packsAhead) return sealAsRecords(parts, count, plainBytes, previous, term, timestamp);
+        return new Unsealed(
+                parts,
+                count,
+                plainBytes,
+                new ChainHead(previous.position() + count, ChainHash.ZERO, timestamp),
+                packsAhead);
+    }
 
-        byte[] header = new byte[Batch.HEADER_BYTES];
-        byte[][] plain = new byte[parts.size()][];
-        Arrays.setAll(plain, part -> parts.get(part).plain);
-        Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain);
-        return new Batch(
-                header,
-                () -> new BlockBody(
-                                BlockPacker.join(header, parts, timestamp), previous.position() + 1, count, timestamp)
-                        .madeFrom(parts));
+    /** A batch that lacks only its hash, which any thread may give it. */
+    public static final class Unsealed {
+        private final List<BlockPacker> parts;
+        private final int count;
+        private final int plainBytes;
+        private final ChainHead end;
+        private final boolean hasBlocks;
+
+        private Unsealed(List<BlockPacker> parts, int count, int plainBytes, ChainHead end, boolean hasBlocks) {
+            this.parts = parts;
+            this.count = count;
+            this.plainBytes = plainBytes;
+            this.end = end;
+            this.hasBlocks = hasBlocks;
+        }
+
+        /** The head that it will have, but with no hash. */
+        public ChainHead end() {
+            return end;
+        }
+
+        public int plainBytes() {
+            return plainBytes;
+        }
+
+        public Batch seal(ChainHead previous, long term) {
+            check(previous.position() + count == end.position(), "a batch is sealed onto another than it was made for");
+            long timestamp = end.timestampMillis();
+            if (!hasBlocks) return sealAsRecords(parts, count, plainBytes, previous, term, timestamp);
+
+            byte[] header = new byte[Batch.HEADER_BYTES];
+            byte[][] plain = new byte[parts.size()][];
+            Arrays.setAll(plain, part -> parts.get(part).plain);
+            Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain);
+            return new Batch(
+                    header,
+                    () -> new BlockBody(
+                                    BlockPacker.join(header, parts, timestamp),
+                                    previous.position() + 1,
+                                    count,
+                                    timestamp)
+                            .madeFrom(parts));
+        }
     }
 
     private static Batch sealAsRecords(

@@ -1,7 +1,5 @@
 package io.kestrel.node.commit;
 
-import static io.kestrel.model.Invariants.check;
-
 import io.kestrel.consensus.Consensus;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
@@ -38,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's one serial step: it takes resolved appends, has the sequencer judge them, and proposes the batch. */
@@ -368,23 +367,17 @@ final class CommitLoop implements AutoCloseable {
 
     private void propose(Epoch epoch, Sequencer sequencer, List<Round.Decided> decided) {
         if (draft.isEmpty()) {
-            epoch.inFlight.add(new Round(epoch.tip, false, decided));
+            epoch.inFlight.add(new Round(epoch.sealedTip, false, decided));
             return;
         }
         if (draft.eventCount() == 0) awaitNextMillisecond();
-        int plainBytes = draft.sizeBytes();
-        Batch batch = draft.seal(epoch.tip, epoch.term, draftMillis(epoch), consensus.writableFormat());
-        epoch.moveTo(batch.head(), sequencer);
-        epoch.delays.onSealed(batch.head());
-        if (epoch.dealer() instanceof Dealer dealer) dealer.onSealed(batch.head());
-        check(
-                epoch.tip.position() == sequencer.tip(),
-                "sealed through %d but sequenced through %d",
-                epoch.tip.position(),
-                sequencer.tip());
-        batchLimit.onProposed(epoch.tip, plainBytes);
-        if (epoch.inFlight.add(new Round(epoch.tip, true, decided)))
-            proposer.propose(batch, plainBytes, () -> epochs.restart(epoch));
+        BatchWriter.Unsealed batch = draft.finish(epoch.tip, draftMillis(epoch), consensus.writableFormat());
+        Supplier<Batch> sealing = epoch.moveTo(batch, sequencer);
+        epoch.delays.onSealed(epoch.tip);
+        if (epoch.dealer() instanceof Dealer dealer) dealer.onBatch(epoch.sealedTip);
+        batchLimit.onProposed(epoch.tip, batch.plainBytes());
+        if (epoch.inFlight.add(new Round(epoch.sealedTip, true, decided)))
+            proposer.propose(sealing, batch.plainBytes(), () -> epochs.restart(epoch));
     }
 
     /** A batch of no events moves the log's time on by a millisecond at least, so more of them would run it ahead of the clocks. */

@@ -1,6 +1,10 @@
 package io.kestrel.node.commit;
 
+import static io.kestrel.model.Invariants.check;
+
 import io.kestrel.index.api.IndexView;
+import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.RuleSet;
@@ -16,7 +20,9 @@ import io.kestrel.sequencer.Waitlist;
 import io.kestrel.sequencer.WindowSize;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +36,19 @@ final class Epoch {
     private static final int HEADS_KEPT = 4096;
 
     /** What the log is at one of this epoch's heads. */
-    record Head(Epoch epoch, long position, long closedKeys, RuleSet rules) {}
+    record Head(long position, long closedKeys, RuleSet rules) {}
 
     final long term;
     final InFlight inFlight;
     final Waitlist waitlist = new Waitlist();
     final DelayClock delays;
     final FollowUpStep followUps;
+
+    /** Where its last batch ends. It may lack the hash, which the {@link Proposer} computes. */
     ChainHead tip;
+
+    /** The same with the hash, once that batch is sealed. */
+    CompletableFuture<ChainHead> sealedTip;
 
     /** The sequencer's, as of its last round. For any thread. */
     volatile @Nullable RuleSet rules;
@@ -54,6 +65,7 @@ final class Epoch {
         this.term = term;
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
+        this.sealedTip = CompletableFuture.completedFuture(applied);
         this.delays = new DelayClock(delayHost, applied, PageRow::mayBeIn);
         this.followUps = new FollowUpStep(applied, delays, waitlist, () -> rules);
     }
@@ -93,21 +105,45 @@ final class Epoch {
     Sequencer sequencer(IndexView view, WindowSize window, RuleActivity activity) {
         if (sequencer == null && view.end().chain().equals(tip)) {
             sequencer = new Sequencer(new IndexHistory(view), view.end().rules(), window, activity);
-            moveTo(tip, sequencer);
+            remember(tip.hash(), headOf(sequencer));
         }
         return sequencer;
     }
 
-    /** The sequencer has judged all that is in the batches through this head, and nothing more. */
-    void moveTo(ChainHead sealed, Sequencer atThatHead) {
-        // Heads under earlier rules are forgotten, since each set of rules may be large.
-        int kept = atThatHead.rules().equals(rulesOfHeads) ? HEADS_KEPT : 0;
-        while (oldestFirst.size() > kept) heads.remove(oldestFirst.remove());
+    /**
+     * The sequencer has judged all that is in this batch, and nothing more. Returns what seals the batch. Those must be run in order,
+     * and one at a time.
+     */
+    Supplier<Batch> moveTo(BatchWriter.Unsealed batch, Sequencer atItsEnd) {
+        tip = batch.end();
+        check(
+                tip.position() == atItsEnd.tip(),
+                "wrote through %d but sequenced through %d",
+                tip.position(),
+                atItsEnd.tip());
+        Head head = headOf(atItsEnd);
+        CompletableFuture<ChainHead> previous = sealedTip;
+        var own = new CompletableFuture<ChainHead>();
+        sealedTip = own;
+        return () -> {
+            Batch sealed = batch.seal(Objects.requireNonNull(previous.getNow(null)), term);
+            remember(sealed.hash(), head);
+            own.complete(sealed.head());
+            return sealed;
+        };
+    }
 
-        tip = sealed;
-        rulesOfHeads = atThatHead.rules();
-        oldestFirst.add(sealed.hash());
-        heads.put(sealed.hash(), new Head(this, sealed.position(), atThatHead.closedKeys(), rulesOfHeads));
+    private static Head headOf(Sequencer sequencer) {
+        return new Head(sequencer.tip(), sequencer.closedKeys(), sequencer.rules());
+    }
+
+    private void remember(ChainHash hash, Head head) {
+        // Heads under earlier rules are forgotten, since each set of rules may be large.
+        int kept = head.rules.equals(rulesOfHeads) ? HEADS_KEPT : 0;
+        while (oldestFirst.size() > kept) heads.remove(oldestFirst.remove());
+        rulesOfHeads = head.rules;
+        oldestFirst.add(hash);
+        heads.put(hash, head);
     }
 
     /** Null unless a log that ends in this hash is certainly a prefix of the one that this epoch continues. For any thread. */

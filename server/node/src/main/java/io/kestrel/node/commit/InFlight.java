@@ -38,7 +38,7 @@ final class InFlight {
         for (Round.Decided one : round.decided()) one.pending().timeAs(Stage.REPLICATE);
         synchronized (this) {
             if (!abandoned) {
-                if (round.restsOn().equals(committed)) answers.giveIfEpochLasts(round.decided());
+                if (round.holdsAt(committed)) answers.giveIfEpochLasts(round.decided());
                 else rounds.addLast(round);
                 size = rounds.size();
                 return true;
@@ -50,9 +50,9 @@ final class InFlight {
 
     /** Returns false if the log has taken another course than this epoch expected. */
     synchronized boolean onApplied(ChainHead head) {
-        if (rounds.isEmpty() || !rounds.getFirst().restsOn().equals(head)) return false;
+        if (rounds.isEmpty() || !rounds.getFirst().holdsAt(head)) return false;
         committed = head;
-        while (!rounds.isEmpty() && rounds.getFirst().restsOn().equals(head)) {
+        while (!rounds.isEmpty() && rounds.getFirst().holdsAt(head)) {
             Round round = rounds.removeFirst();
             if (round.hasBatch()) answers.giveWithOwnBatch(round.decided());
             else answers.giveIfEpochLasts(round.decided());

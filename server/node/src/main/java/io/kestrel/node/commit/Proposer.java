@@ -9,8 +9,9 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Compresses sealed batches and offers them to Raft, in order. That takes longer than sequencing them, so it has a thread of its own. */
+/** Hashes and compresses batches and offers them to Raft, in order. That takes longer than sequencing them, so it has a thread of its own. */
 final class Proposer implements AutoCloseable {
     /** Handing over a smaller one would take longer than compressing it. */
     private static final int LEAST_HANDED_OVER_BYTES = 16 << 10;
@@ -33,8 +34,9 @@ final class Proposer implements AutoCloseable {
     }
 
     /** For the commit loop's thread alone. */
-    void propose(Batch batch, int plainBytes, Runnable onDropped) {
+    void propose(Supplier<Batch> sealing, int plainBytes, Runnable onDropped) {
         Runnable proposal = () -> {
+            Batch batch = sealing.get();
             byte[] payload = batch.bytes();
             if (plainBytes <= MOST_KEPT_BYTES) kept.add(batch);
             consensus.propose(batch.term(), payload, () -> {

@@ -20,8 +20,14 @@ final class ChangeLog {
     private static final class Group {
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         final List<Runnable> onCommit = new ArrayList<>();
+        /** Null until its batch is finished. */
+        volatile @Nullable CompletableFuture<ChainHead> sealed;
+
         /** Null until its batch is sealed. */
-        volatile @Nullable ChainHead head;
+        @Nullable
+        ChainHead head() {
+            return sealed instanceof CompletableFuture<ChainHead> head ? head.getNow(null) : null;
+        }
     }
 
     private final List<ControlRecord> records = new ArrayList<>();
@@ -41,7 +47,7 @@ final class ChangeLog {
 
         boolean isPassedBy(IndexView view) {
             return awaited == null
-                    || (awaited.head instanceof ChainHead head
+                    || (awaited.head() instanceof ChainHead head
                             && !view.end().chain().isBefore(head));
         }
     }
@@ -91,14 +97,14 @@ final class ChangeLog {
     }
 
     /** Needs no lock. */
-    void onSealed(ChainHead head) {
-        if (inFlight.peekLast() instanceof Group last && last.head == null) last.head = head;
+    void onBatch(CompletableFuture<ChainHead> sealed) {
+        if (inFlight.peekLast() instanceof Group last && last.sealed == null) last.sealed = sealed;
     }
 
     /** Needs no lock. */
     boolean awaits(ChainHead applied) {
         for (Group group : inFlight) {
-            if (applied.equals(group.head)) return true;
+            if (applied.equals(group.head())) return true;
         }
         return false;
     }
@@ -106,7 +112,7 @@ final class ChangeLog {
     /** For a head that it {@link #awaits}. A batch chains onto the earlier ones, so those have committed too. */
     void committedThrough(ChainHead applied) {
         while (inFlight.peek() instanceof Group oldest
-                && oldest.head instanceof ChainHead head
+                && oldest.head() instanceof ChainHead head
                 && !applied.isBefore(head)) {
             lastCommitted = inFlight.remove();
             oldest.onCommit.forEach(Runnable::run);

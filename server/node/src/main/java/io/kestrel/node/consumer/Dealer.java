@@ -3,6 +3,7 @@ package io.kestrel.node.consumer;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.consensus.rejoin.Barrier;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
@@ -299,8 +300,8 @@ public final class Dealer {
             consumer.record(dispatcher);
     }
 
-    public void onSealed(ChainHead head) {
-        changes.onSealed(head);
+    public void onBatch(CompletableFuture<ChainHead> sealed) {
+        changes.onBatch(sealed);
     }
 
     /** Does not block. */
