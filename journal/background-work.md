@@ -1,0 +1,45 @@
+# Background work gives way
+
+## The problem
+
+In a crowd the index's flushes and merges take one to three cores, and the threads that commit wait for a core about as long as they run. An earlier trial
+gave the index's threads `nice 10`, which took the worst p99 of five crowds from 40–150 ms to 26–33. But a process without privilege cannot take that back.
+
+## Options
+
+[`yielding.c`](paths/background-work/yielding.c) passes calls of 450 µs through three threads, beside two threads that only compute. It ran on five cores of a virtual
+machine with Linux 7.3, whose other cores were busy. Each cell has three runs of a second, in turns; [all are here](paths/background-work/runs.txt).
+
+| The background threads | The calls' p99 at a load of 3.3 cores, ms | At 4 cores | Cores that the background got at 3.3 |
+|---|---|---|---|
+| None | 2.1 to 2.6 | 5.3 to 6.2 | |
+| As any other | 118 to 146 | 118 to 262 | 1.8 |
+| `SCHED_BATCH`, also with slices of 100 ms | 106 to 223 | 272 to 437 | 1.9 |
+| `nice 10` | 62 to 179 | 123 to 285 | 1.6 to 2.0 |
+| `SCHED_IDLE` | 2.1 to 2.8 | 9.6 to 15 | 0.7 |
+| **They rest whenever a short sleep ends late** | 2.9 to 3.1 | 7.6 to 13 | 0.4 |
+
+*Wrong guess:* that `nice` would do. This kernel does not wake a thread on a core that runs a nice one, so that keeps its whole core while the others queue.
+
+`SCHED_IDLE` is best, and unsafe in a JVM. On full cores such a thread gets a three-hundredth of one, and every other thread waits for it at a safepoint, or at a lock of RocksDB's.
+It cannot be taken back either. We thought of giving a late flush up and repeating it on an ordinary thread, but the idle one must run to notice that.
+
+## What was built
+
+`BusyCores` is the last row, in plain Java. Its rests double from 1 to 16 ms while naps keep ending late. It rests for at most two seconds at a stretch, and for half of a lasting overload.
+
+| Work | Where it rests | It stops giving way |
+|---|---|---|
+| A flush | After each millisecond, where it rested already when it was ahead | When it is 0.6 of a memtable late. Four may wait before commits do. |
+| RocksDB's part of a merge | `MergePacer` cuts its rate to a thirty-second. Its buffer is now 128 KiB, or it would notice only after 100 ms. | Beyond 40 uncompacted files |
+| The check of a merge | Between entries | The same |
+| The tag summaries and the filter of keys | Between steps | While either is being built |
+
+Sorting a memtable, adding its keys to the filter and RocksDB's own reading back do not rest. The scrubber has its own pace, and took 0.04 cores.
+
+## A lasting overload
+
+`onsale --scale 0.15 --rate 60000` with 96 MiB for the index, on five cores that carry about half of that, once. The backlog lasted for 110 s. The longest gap between
+commits was 138 ms, there was no election, and the audit passed. Flushes and merges got 0.3 cores on each node. The load's own process ran short of heap, so the rates say nothing.
+
+**What it gains for the buyers of a real on-sale was not measured here.** Single crowds on five cores gave a worst p99 of 29 ms with it, 432 with it and a log of the compiler, and 84 without it.
