@@ -30,7 +30,21 @@ show, so it was left out. The earlier trial's window on questions probably helpe
 
 **What remains.** A heavier crowd, or appends that are mostly tags, still cause elections, and the last row shows that the script can too. A ping cannot
 be written while the socket's buffer is full, and does little where the queue is on another machine. Nothing bounds what a follower that is behind has in
-flight, up to 32 messages. The next thing to try is a window for each follower in `RaftSender`, which holds committed entries back while commits wait.
+flight, up to 32 messages.
 
-**Test.** `ConfirmerTest.aQuestionLeavesOutTheEventsData` and `StalledEntriesTest` were seen to fail. `BareGroupTest` compares the bytes with those of a
+**Later.** The [rebuilt path](../bundles.md) at first sent whole appends to a witness, and the script's commits halved, with 1 new term, or 10 with 600 clients. A trace of that build showed 35 kB taking 0.7 s, and
+batches of 369 and 556 kB on their way to both followers at once. So the witness's question lost its data, and the limit on batches was taken in (`BatchLimit`). Those two were not measured apart.
+[A window for each follower](../paths/question-window/follower-windows.patch) was built too: while commits are slow, one that is behind has no more bytes on their way than committed in the last 250 ms.
+Three runs shared five cores at a time.
+
+| New terms | The script | 600 clients | 900 clients | 4 kB of tags |
+|---|---|---|---|---|
+| Before the rebuilt path | 0 | 1 | | 3 |
+| **With both changes** | 0, 0, 0 | 1, 1, 0 | 1, 1, 1 | 5, 1, 3 |
+| And the window | 0, 0, 0 | 0, 0, 0 | 1, 1, 1 | 1, 3, 2 |
+
+The window mostly kept the slower follower nearer, for about a tenth fewer commits. That is too little for a second queue in Raft's sending, so it was left out; its unit test was never run.
+Tags must go to the witness, and no window on entries holds those back. What is left to try is that a leader counts bytes that a follower has received as progress.
+
+**Test.** `ConfirmerTest.aQuestionLeavesOutTheEventsData` and `StalledEntriesTest` were seen to fail. `BatchLimitTest` has the limit alone. `BareGroupTest` compares the bytes with those of a
 group that never had data. `UnfitLeaderTest` and `ConfirmerTest` now make their questions large with tags.
