@@ -47,7 +47,7 @@ The first word is all that is learned. The model's warm-up teaches `fan:` in its
 
 ## One budget of reads
 
-Each of three `ColdLoop`s had 32 reads under way, beside the pools' 16. A disk now has 32 in all. A loop collects one batch before it starts the next, so that it holds no slot while it computes.
+Each of three `ColdLoop`s had 32 reads under way, beside the pools' 16. A disk now has 32 in all. A loop collects one batch before it starts the next, so it needs 16 slots at most.
 **Its own gain was not measured:** it lies in the wait for a sync at the full rate, which a small run on a shared disk cannot show. An earlier trial had two syncs take 1.8 ms beside 16 reads, and 11 beside 96.
 
 ## What it gains

@@ -75,8 +75,8 @@ final class SizeOptions {
     Integer tagFilterMib;
 
     // Spares each such tag's first look-up its disk read. Off because they take about 25 bytes of heap each. Turn it on
-    // if
-    // first look-ups of scattered tags fill the disk. See journal/tag-directory.md.
+    // if conditions or reads of the latest event on scattered tags fill the disk. Limits and rules do not need it.
+    // See journal/tag-directory.md and journal/packed-counts.md.
     @Option(
             names = "--keep-tags",
             paramLabel = "PREFIX",

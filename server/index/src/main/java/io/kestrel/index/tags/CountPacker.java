@@ -69,11 +69,11 @@ final class CountPacker {
         summary.writeCountsTo(counts.clear());
         int slot = 0;
         for (int at = 0; at < counts.size(); at++) slot = (31 * slot + counts.bytes()[at]) & (lately.length - 1);
-        if (values.isEmpty() || !isCounts(values.get(lately[slot])))
-            lately[slot] = valueNumbers.computeIfAbsent(ByteBuffer.wrap(counts.take()), value -> {
-                values.add(value.array());
-                return values.size() - 1;
-            });
+        if (values.isEmpty() || !isCounts(values.get(lately[slot]))) {
+            byte[] value = counts.take();
+            lately[slot] = valueNumbers.computeIfAbsent(ByteBuffer.wrap(value), _ -> values.size());
+            if (lately[slot] == values.size()) values.add(value);
+        }
         return lately[slot];
     }
 
