@@ -202,7 +202,7 @@ class LayeringTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(
-                        packages("node.commit", "node.confirm", "node.bundle", "node.followup", "node.declined"))
+                        packages("node.commit", "node.poll", "node.bundle", "node.followup", "node.declined"))
                 .should()
                 .accessTargetWhere(describe(
                         "the machine's own clock, threads, randomness or sockets", LayeringTest::reachesForTheMachine))

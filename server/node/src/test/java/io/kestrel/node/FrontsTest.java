@@ -38,8 +38,8 @@ import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Verdicts;
 import io.kestrel.node.config.NodeSize;
-import io.kestrel.node.confirm.Opinion;
 import io.kestrel.node.heal.Healing;
+import io.kestrel.node.poll.Opinion;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.ToWire;
@@ -378,7 +378,7 @@ class FrontsTest {
     private static PeerNetwork withoutIndex(Member voter) {
         var network = PeerNetwork.open(PeerOptions.of("test", voter, voter.peerAddress()));
         network.serve(
-                PeerServices.CONFIRM_FINDINGS,
+                PeerServices.POLL_FINDINGS,
                 _ -> CompletableFuture.completedFuture(Opinion.encode(List.of(Opinion.None.UNABLE))));
         return network;
     }

@@ -18,8 +18,8 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.config.NodeSize;
-import io.kestrel.node.confirm.ConfirmRequest;
-import io.kestrel.node.confirm.Opinion;
+import io.kestrel.node.poll.Opinion;
+import io.kestrel.node.poll.PollRequest;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
@@ -227,12 +227,12 @@ class UnfitLeaderTest {
         }
         ((PeerNetwork) held)
                 .serve(
-                        PeerServices.CONFIRM_FINDINGS,
+                        PeerServices.POLL_FINDINGS,
                         bytes -> bytes.length > mostPassingBytes
                                 ? lost()
                                 : new CompletableFuture<byte[]>()
                                         .completeOnTimeout(
-                                                Opinion.encode(ConfirmRequest.decode(bytes).parts().stream()
+                                                Opinion.encode(PollRequest.decode(bytes).parts().stream()
                                                         .<Opinion>map(_ -> Opinion.None.UNABLE)
                                                         .toList()),
                                                 answerMillis,

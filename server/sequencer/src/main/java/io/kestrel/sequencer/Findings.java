@@ -114,6 +114,15 @@ public final class Findings {
 
     /** They must have been advanced with rules, and be as they were then. */
     public FindingsDigest digest() {
+        return digest(false);
+    }
+
+    /** For findings that were counted in one go. It also covers which event breaks each clause, since a Conflict names that. */
+    public FindingsDigest exactDigest() {
+        return digest(true);
+    }
+
+    private FindingsDigest digest(boolean isExact) {
         long keys = 0;
         long latestKeys = 0;
         for (int member = 0; member < earlier.length; member++) {
@@ -128,7 +137,10 @@ public final class Findings {
         if (isRepeat()) return new FindingsDigest(keys, latestKeys, 0, 0, 0);
         long clauses = 0;
         // Which event breaks a clause depends on the stretches in which it was counted.
-        for (RunningCount tally : tallies()) clauses = mix(clauses, tally.decidedAt != 0 ? -1 : tally.value);
+        for (RunningCount tally : tallies()) {
+            long ofBroken = isExact ? -tally.decidedAt : -1;
+            clauses = mix(clauses, tally.decidedAt != 0 ? ofBroken : tally.value);
+        }
         long ofRules = 0;
         long values = 0;
         for (int member = 0, end = isDoomed() ? 0 : earlier.length; member < end; member++) {

@@ -19,6 +19,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleSet;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +131,29 @@ class FindingsTest {
         assertThat(findings.areComplete()).isFalse();
         assertThat(findings.hadKeyUsedBy(1)).isTrue();
         assertThat(findings.hadKeyUsedBy(0)).isFalse();
+    }
+
+    @Test
+    void anExactDigestTellsWhichEventBreaksAClause() {
+        log.add(buy("seat:0"));
+        log.add(buy("seat:1"));
+        Group sale = Group.of(buy("seat:1"));
+        Findings right = find(sale);
+        Findings wrong = Groups.findingsOf(sale);
+        ByteBuffer counts = ByteBuffer.wrap(right.countsToBytes()).putLong(Long.BYTES, 1);
+
+        assertThat(wrong.tryToAdopt(counts, 2, 0, RULES)).isTrue();
+        assertThat(wrong.exactDigest().compareWith(right.exactDigest())).isEqualTo(FindingsDigest.Match.DIFFERENT);
+    }
+
+    @Test
+    void countsOfAnotherShapeAreNotAdopted() {
+        Group sale = Group.of(buy("seat:1"));
+        int bytes = Groups.findingsOf(sale).advance(index, RULES).countsToBytes().length;
+
+        for (int length : new int[] {0, bytes - 1, bytes + 2 * Long.BYTES})
+            assertThat(Groups.findingsOf(sale).tryToAdopt(ByteBuffer.allocate(length), 0, 0, RULES))
+                    .isFalse();
     }
 
     @Test

@@ -33,7 +33,7 @@ class RuledTagsTest {
     private static final List<String> TYPES = List.of("Held", "Sold", "Released");
 
     private final PlainLog log = new PlainLog();
-    private final Waitlist waitlist = new Waitlist();
+    private final Waitlist waitlist = new Waitlist(System::nanoTime);
     private final CountingGrant grant = new CountingGrant();
     private RuleSet rules = RuleSet.EMPTY;
 

@@ -2,6 +2,7 @@ package io.kestrel.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.consensus.peer.PeerNetwork;
@@ -23,8 +24,12 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
+import io.kestrel.node.bundle.Note;
+import io.kestrel.node.bundle.WitnessWire;
+import io.kestrel.node.bundle.WitnessedBundle;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
+import io.kestrel.sequencer.FindingsDigest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -102,8 +107,10 @@ class PeerFuzzTest extends RealProcessTest {
                 new Sample(
                         PeerServices.SUBTREE_SUMMARY,
                         branch(new Encoder().text("n9")).toBytes()),
-                new Sample(PeerServices.CONFIRM_FINDINGS, confirmation(true, tip, limited)),
-                new Sample(PeerServices.CONFIRM_FINDINGS, confirmation(false, tip, sale("A1", "cy"))),
+                new Sample(PeerServices.POLL_FINDINGS, poll(true, tip, limited)),
+                new Sample(PeerServices.POLL_FINDINGS, poll(false, tip, sale("A1", "cy"))),
+                new Sample(PeerServices.WITNESS, question(tip, limited)),
+                new Sample(PeerServices.WITNESSED_BUNDLE, witnessed(bundle(tip, limited))),
                 new Sample(PeerServices.BUNDLE, bundle(tip, limited)),
                 new Sample(PeerServices.RELAYED_BUNDLE, bundle(tip, limited)),
                 new Sample(PeerServices.BUNDLE, group(Group.of(sale("B1", "cy")))),
@@ -141,7 +148,7 @@ class PeerFuzzTest extends RealProcessTest {
                 .flag(false);
     }
 
-    private static byte[] confirmation(boolean isQuick, Fingerprint tip, Append append) {
+    private static byte[] poll(boolean isQuick, Fingerprint tip, Append append) {
         byte[] body = ToWire.append(append).toByteArray();
         long position = tip.chain().position();
         byte[] header = new Encoder()
@@ -158,6 +165,24 @@ class PeerFuzzTest extends RealProcessTest {
                 .putInt(body.length)
                 .put(body)
                 .array();
+    }
+
+    private static byte[] question(Fingerprint tip, Append append) {
+        ByteString body = ToWire.append(append).toByteString();
+        return WitnessWire.Question.newBuilder()
+                .setPosition(tip.chain().position())
+                .setTimestampMillis(tip.chain().timestampMillis())
+                .addClients(7)
+                .addIsLone(true)
+                .addLengths(body.size())
+                .setBodies(body)
+                .build()
+                .toByteArray();
+    }
+
+    private static byte[] witnessed(byte[] bundle) {
+        var note = new Note("n2", 1, new FindingsDigest(0, 0, 0, 0, 0));
+        return new WitnessedBundle(Bundle.decode(bundle), List.of(note, note)).encode();
     }
 
     private static byte[] bundle(Fingerprint tip, Append withOneLimit) {

@@ -28,7 +28,7 @@ record FrontEpisodes(
     static final String INDEXING = "node.state.Indexer.follow";
     static final String BUNDLING = "node.commit.Shipment.send";
     static final String ADOPTING = "node.commit.SecondIndex.check";
-    static final String PROPOSING = "node.commit.Proposer.turn";
+    static final String PROPOSING = "node.commit.Proposer.step";
     static final String ANSWERING = "node.commit.Replies$Reply.add";
     static final String HEARING = "node.commit.Shipment.onVerdicts";
 

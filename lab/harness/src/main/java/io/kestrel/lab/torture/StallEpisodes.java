@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 record StallEpisodes(Rig rig, Victims choice, Operator operator, Workload workload, Dice dice) {
     static final String JUDGING = "sequencer.Sequencer.admit";
     static final String BEGINNING_A_ROUND = "node.commit.CommitLoop.sequence";
-    static final String PROPOSING_A_LARGE_BATCH = "node.commit.Proposer.turn";
+    static final String PROPOSING_A_LARGE_BATCH = "node.commit.Proposer.step";
     static final String WRITING = "consensus.raft.LogAdapter.appendEntries";
     static final String APPLYING = "node.Applier.onApply";
 

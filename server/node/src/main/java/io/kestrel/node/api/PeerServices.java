@@ -45,7 +45,7 @@ public final class PeerServices {
     public static final int RELAYED_BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 65;
     public static final int MORE_VERDICTS = PeerNetwork.FIRST_NODE_SERVICE + 66;
 
-    public static final int CONFIRM_FINDINGS = PeerNetwork.FIRST_NODE_SERVICE + 67;
+    public static final int POLL_FINDINGS = PeerNetwork.FIRST_NODE_SERVICE + 67;
 
     /** These two are in {@code witness.proto}. Since protocol 6. */
     public static final int WITNESS = PeerNetwork.FIRST_NODE_SERVICE + 110;

@@ -20,7 +20,7 @@ public record Note(String witness, long subject, FindingsDigest digest) {
     private static final int NUMBERS = 6;
 
     public static Note of(String witness, Findings findings) {
-        return new Note(witness, subjectOf(findings), findings.digest());
+        return new Note(witness, subjectOf(findings), findings.exactDigest());
     }
 
     /** Most appends have the same digest, that of finding nothing. This tells what was looked up, and as of where. */

@@ -12,7 +12,7 @@ import io.kestrel.node.work.Unavailable;
 import java.util.List;
 import java.util.concurrent.Executor;
 
-/** Turns verdicts that have come true into answers, off the threads that sequence and apply. */
+/** Makes answers of verdicts that have come true, off the threads that sequence and apply. */
 final class Answers {
     private final Consensus consensus;
     private final AppliedLog applied;

@@ -14,12 +14,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Agreed}. Until it is judged or shipped, it can be Refused.
  */
 sealed interface AppendState {
-    AppendState UNRESOLVED = new Unresolved();
-    AppendState COUNTING = new Counting();
-    AppendState SHIPPED = new Shipped();
-    AppendState JUDGED = new Judged();
-    AppendState ANSWERED = new Answered();
-
     /** It has no findings that count. */
     record Unresolved() implements AppendState {}
 

@@ -16,8 +16,6 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.clock.LogClock;
-import io.kestrel.node.confirm.CrossCheck;
-import io.kestrel.node.confirm.IndexDisputes;
 import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.declined.DeclinedWatch;
 import io.kestrel.node.declined.RuleForecasts;
@@ -26,6 +24,8 @@ import io.kestrel.node.followup.FollowUpStep;
 import io.kestrel.node.followup.FollowUpTimer;
 import io.kestrel.node.followup.FollowUpTools;
 import io.kestrel.node.followup.LargerLeaderSearch;
+import io.kestrel.node.poll.CrossCheck;
+import io.kestrel.node.poll.IndexDisputes;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
@@ -106,8 +106,7 @@ public final class Appends implements AutoCloseable {
         this.forecasts = new RuleForecasts(state, workers, RuleForecasts.USUAL_TABLE_BYTES);
         Epochs epochs = commitLoop.epochs();
         var ruleGuard = new RuleGuard(forecasts, epochs, workers.failures());
-        this.gates =
-                new Gates(tuning, state, consensus, epochs, ruleGuard, turns, workers.deadlines(), this::goOnAlone);
+        this.gates = new Gates(tuning, state, consensus, epochs, ruleGuard, turns, workers, this::goOnAlone);
         this.declinedWatch = new DeclinedWatch(
                 state,
                 workers,
@@ -138,8 +137,8 @@ public final class Appends implements AutoCloseable {
         var callers = new RemoteCallers(network, memory, workers.deadlines());
         var replies = new Replies(network, workers.deadlines(), workers.verdicts(), terms::latest);
         network.serve(
-                PeerServices.CONFIRM_FINDINGS,
-                new ConfirmationService(state, isIndexDisputed, callers, memory, unfinished, workers));
+                PeerServices.POLL_FINDINGS,
+                new PollService(state, isIndexDisputed, callers, memory, unfinished, workers));
         network.serve(PeerServices.WITNESS, new WitnessService(self, state, isIndexSound, memory, workers));
         new Intake(
                         tuning,
@@ -271,7 +270,7 @@ public final class Appends implements AutoCloseable {
 
     /**
      * Of the last step at which appends wait. Resolving more is no progress while the sequencer takes none, nor is committing small
-     * appends while no large one can be confirmed.
+     * appends while no large one can be checked.
      */
     public long sequencingProgress() {
         if (!crossCheck.reachesNobody())

@@ -77,7 +77,7 @@ final class Arrival implements PendingAppend.Source, Deadlines.Watched {
             hadSharers |= sharesItsCharge;
             if (pending.giveUpNanos() - soonestNanos < 0) soonestNanos = pending.giveUpNanos();
         }
-        var _ = pending.answer.thenAccept(answers -> onAnswered(place, answers, pending.caller.charge()));
+        var _ = pending.answer.thenAccept(answers -> onAnswered(place, answers, Charge.NONE));
     }
 
     /** For a request that never became an append here. One refusal stands for every member. */
@@ -110,19 +110,24 @@ final class Arrival implements PendingAppend.Source, Deadlines.Watched {
     }
 
     /** A refusal waits for the verdicts of the others, since the first reply frees the bundle's room in its front's window. */
-    private void onAnswered(int place, List<AppendResult> answers, Charge charge) {
+    private void onAnswered(int place, List<AppendResult> answers, Charge ifNoAppend) {
+        Charge charge;
         boolean shared;
         boolean othersShare;
         synchronized (this) {
             shared = shares[place];
-            if (!shared && unanswered[place] instanceof PendingAppend pending) charge = pending.caller.charge();
+            charge = unanswered[place] instanceof PendingAppend pending ? pending.caller.charge() : ifNoAppend;
             unanswered[place] = null;
             othersShare = sharing > 0;
             open--;
         }
         boolean mayWait = othersShare && answers.getFirst() instanceof AppendResult.Refused;
         reply.add(place, AnswerSize.charge(charge, answers), shared ? Charge.NONE : charge, mayWait);
-        if (shared && stopSharing()) reply.sendSoon();
+        if (shared ? stopSharing() : mayWait && noneShares()) reply.sendSoon();
+    }
+
+    private synchronized boolean noneShares() {
+        return sharing == 0;
     }
 
     /** Returns whether that was the last. The front is then to hear of the bundle, even if none of it has an answer yet. */

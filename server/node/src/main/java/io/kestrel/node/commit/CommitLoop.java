@@ -125,7 +125,7 @@ final class CommitLoop implements AutoCloseable {
         this.inbox = new Inbox(tuning);
         this.order = new OrderGate(env, inbox::putBack);
         this.proposer = new Proposer(env, consensus, onFatal);
-        this.loop = env.newLoop("commit", this::turn, onFatal);
+        this.loop = env.newLoop("commit", this::step, onFatal);
         this.epochs = new Epochs(consensus, applied, answers, delays, deadlines, loop::wake);
         loop.start();
     }
@@ -199,7 +199,7 @@ final class CommitLoop implements AutoCloseable {
         if (pipelineFull) loop.wake();
     }
 
-    private long turn() {
+    private long step() {
         while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.take();
         boolean someAreHeld = order.refuseOverdue(env.nanoTime());
         Epoch epoch = epochs.current();
@@ -294,7 +294,7 @@ final class CommitLoop implements AutoCloseable {
             pending.giveUp(Unavailable.notReady());
         } else if (pending.amountWatch != null && !epoch.followUps.declined.watches.isOpen(pending.amountWatch)) {
             pending.giveUp(Unavailable.leaderChanged());
-        } else if (pending.moveTo(AppendState.JUDGED)) {
+        } else if (pending.moveTo(new AppendState.Judged())) {
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             if (epoch.dealer() instanceof Dealer dealer && pending.group.hasReceipts())
                 return dealer.withReceipts(receipts -> sequencer.admit(findings, receipts));

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class Epoch {
 
     final long term;
     final InFlight inFlight;
-    final Waitlist waitlist = new Waitlist();
+    final Waitlist waitlist;
     final DelayClock delays;
     final FollowUpStep followUps;
 
@@ -61,8 +62,9 @@ final class Epoch {
     private volatile boolean ended;
     private volatile @Nullable Dealer dealer;
 
-    Epoch(long term, ChainHead applied, Answers answers, DelayHost delayHost) {
+    Epoch(long term, ChainHead applied, Answers answers, DelayHost delayHost, LongSupplier nanos) {
         this.term = term;
+        this.waitlist = new Waitlist(nanos);
         this.inFlight = new InFlight(applied, answers);
         this.tip = applied;
         this.sealedTip = CompletableFuture.completedFuture(applied);

@@ -94,10 +94,10 @@ final class Epochs {
         });
     }
 
-    /** Should a straggler still slip in behind this, the new epoch's batches do not chain, and it restarts in turn. */
+    /** Should a straggler still slip in behind this, the new epoch's batches do not chain, and it restarts too. */
     private synchronized void begin(long term) {
         if (leadingTerm != term || current != null) return;
-        current = new Epoch(term, applied.head(), answers, delays);
+        current = new Epoch(term, applied.head(), answers, delays, deadlines.env()::nanoTime);
         onChange.run();
     }
 

@@ -6,8 +6,9 @@ import io.kestrel.model.UnavailableException;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.followup.DeclinedStep;
 import io.kestrel.node.state.LocalState;
-import io.kestrel.node.work.Deadlines;
+import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.Unavailable;
+import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class Gates {
     private final Epochs epochs;
     private final RuleGuard ruleGuard;
     private final TurnKeeper turns;
+    private final Failures failures;
     private final LargeAppendLimiter largeAppends;
     private final Consumer<PendingAppend> afterWaiting;
 
@@ -30,14 +32,15 @@ final class Gates {
             Epochs epochs,
             RuleGuard ruleGuard,
             TurnKeeper turns,
-            Deadlines deadlines,
+            Workers workers,
             Consumer<PendingAppend> onward) {
         this.state = state;
         this.consensus = consensus;
         this.epochs = epochs;
         this.ruleGuard = ruleGuard;
         this.turns = turns;
-        this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), deadlines, onward);
+        this.failures = workers.failures();
+        this.largeAppends = new LargeAppendLimiter(tuning.batchBytes(), workers.deadlines(), onward);
         this.afterWaiting = pending -> {
             if (epochs.keepOut(pending.group)) pending.giveUp(Unavailable.overloaded());
             else if (!largeAppends.holds(pending)) onward.accept(pending);
@@ -46,13 +49,16 @@ final class Gates {
 
     /** Returns whether it may go on with its bundle. If not, it has been refused, or waits. */
     boolean admit(PendingAppend pending) {
-        if (refusalOf(pending.group) instanceof UnavailableException why) {
+        try {
+            if (!(refusalOf(pending.group) instanceof UnavailableException why))
+                return !ruleGuard.holds(pending, afterWaiting)
+                        && !turns.holds(pending, afterWaiting)
+                        && !largeAppends.holds(pending);
             pending.giveUp(why);
-            return false;
+        } catch (RuntimeException failure) {
+            pending.giveUp(failures.explain(failure));
         }
-        return !ruleGuard.holds(pending, afterWaiting)
-                && !turns.holds(pending, afterWaiting)
-                && !largeAppends.holds(pending);
+        return false;
     }
 
     /** The part that a follower applies too. Null if there is none. */

@@ -94,7 +94,7 @@ final class Inbox {
 
     /**
      * Loads what judging the next few appends will read into this core's cache. Other cores wrote it, and one append at a time would
-     * wait for each line in turn. Each pass reads only through what the one before has loaded, so its misses overlap.
+     * wait for one line after another. Each pass reads only through what the one before has loaded, so its misses overlap.
      */
     void lookAhead(Sequencer sequencer) {
         if (taken % LOOK_AHEAD != 0 || !(queue.peek() instanceof Entry first) || first.appends.size() == 1) return;

@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.log.batch.ChainHead;
-import io.kestrel.node.confirm.Opinion;
+import io.kestrel.node.poll.Opinion;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 

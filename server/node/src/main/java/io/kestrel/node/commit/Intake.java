@@ -167,7 +167,7 @@ final class Intake {
         pending.moveTo(claim);
         arrival.add(place, pending, true);
         if (pending.isSmall()) claimed.add(pending);
-        else if (pending.leaveBundle() && pending.moveTo(AppendState.UNRESOLVED)) takeUnresolved.accept(pending);
+        else if (pending.leaveBundle() && pending.moveTo(new AppendState.Unresolved())) takeUnresolved.accept(pending);
     }
 
     /** Laying it out takes long, so it waits for that in the fair pool. */

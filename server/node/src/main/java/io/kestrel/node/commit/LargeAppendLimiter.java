@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Keeps large appends from filling the way to the log, where nothing can overtake. While there are small appends too, only
  * a batch's worth of large ones is under way at once, and each leaves its room empty for as long again as it took. Their
- * clients take turns. One that waits here has not been judged, so it can still be Refused. See journal/overload.md.
+ * clients are served in rotation. One that waits here has not been judged, so it can still be Refused. See journal/overload.md.
  */
 final class LargeAppendLimiter {
     private static final int LARGE_MEMBER_BYTES = 64 << 10;
@@ -29,7 +29,7 @@ final class LargeAppendLimiter {
     private final int roomBytes;
     private final Deadlines deadlines;
     private final Consumer<PendingAppend> onward;
-    /** By client, in the order of their turns. The memory account bounds it. */
+    /** By client, in the order in which they are served. The memory account bounds it. */
     private final LinkedHashMap<Long, ArrayDeque<PendingAppend>> waiting = new LinkedHashMap<>();
 
     private volatile boolean sawSmall;
@@ -118,10 +118,10 @@ final class LargeAppendLimiter {
         List<PendingAppend> taken = new ArrayList<>();
         boolean alone = !hasCompany();
         while (!waiting.isEmpty() && (alone || takenBytes < roomBytes)) {
-            Map.Entry<Long, ArrayDeque<PendingAppend>> turn = waiting.pollFirstEntry();
-            taken.add(turn.getValue().remove());
+            Map.Entry<Long, ArrayDeque<PendingAppend>> client = waiting.pollFirstEntry();
+            taken.add(client.getValue().remove());
             takenBytes += taken.getLast().weightBytes;
-            if (!turn.getValue().isEmpty()) waiting.putLast(turn.getKey(), turn.getValue());
+            if (!client.getValue().isEmpty()) waiting.putLast(client.getKey(), client.getValue());
         }
         return taken;
     }

@@ -2,7 +2,7 @@ package io.kestrel.node.commit;
 
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.RuleSet;
-import io.kestrel.node.confirm.CrossCheck;
+import io.kestrel.node.poll.CrossCheck;
 import java.util.List;
 
 /** Takes the bundles of the leader's own front. Their first index is the leader's, so the second has to be a witness's. */

@@ -67,7 +67,7 @@ final class PendingAppend implements Deadlines.Watched {
     AmountWatches.@Nullable Watch amountWatch;
 
     private final long giveUpNanos;
-    private volatile AppendState state = AppendState.UNRESOLVED;
+    private volatile AppendState state = new AppendState.Unresolved();
 
     /** Null for most. It completes once the append is settled or answered. */
     private volatile @Nullable CompletableFuture<Boolean> leftPipeline;
@@ -233,8 +233,9 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** Returns the state that it had. Whoever ends it gives the answer. */
     private AppendState end() {
-        AppendState last = STATE.getAndSet(this, AppendState.ANSWERED);
-        last.leaveFor(AppendState.ANSWERED);
+        var answered = new AppendState.Answered();
+        AppendState last = STATE.getAndSet(this, answered);
+        last.leaveFor(answered);
         leavePipeline();
         if (trace != null) trace.end();
         return last;

@@ -29,7 +29,7 @@ final class Proposer implements AutoCloseable {
 
     Proposer(NodeEnvironment env, Consensus consensus, Consumer<Throwable> onFatal) {
         this.consensus = consensus;
-        this.loop = env.newLoop("propose", this::turn, onFatal);
+        this.loop = env.newLoop("propose", this::step, onFatal);
         loop.start();
     }
 
@@ -61,7 +61,7 @@ final class Proposer implements AutoCloseable {
         return Batch.parse(payload);
     }
 
-    private long turn() {
+    private long step() {
         if (!(proposals.peek() instanceof Runnable oldest)) return Loop.UNTIL_SIGNALLED;
         oldest.run();
         proposals.remove();

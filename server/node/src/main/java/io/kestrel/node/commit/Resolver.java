@@ -9,7 +9,7 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
-import io.kestrel.node.confirm.CrossCheck;
+import io.kestrel.node.poll.CrossCheck;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.AppliedLog;
@@ -142,7 +142,7 @@ final class Resolver {
         }
 
         pending.timeAs(Stage.SECOND_INDEX);
-        var polled = crossCheck.confirm(findings, epoch.waitlist, checker, job.dissenter);
+        var polled = crossCheck.poll(findings, epoch.waitlist, checker, job.dissenter);
         if (!pending.moveTo(new AppendState.Polled(findings, epoch.waitlist))) {
             epoch.waitlist.remove(findings);
             return polled;
@@ -151,7 +151,7 @@ final class Resolver {
             if (failure != null) giveUp(pending, failure);
             else if (mayBeJudged) offer(pending, findings, epoch.waitlist);
             else if (!epoch.hasEnded()) resolveInPool(job.again(false));
-            else if (pending.moveTo(AppendState.UNRESOLVED)) commitLoop.offerAlone(pending);
+            else if (pending.moveTo(new AppendState.Unresolved())) commitLoop.offerAlone(pending);
         });
         return polled;
     }
@@ -184,7 +184,7 @@ final class Resolver {
 
     private void resolveInPool(Job job) {
         PendingAppend pending = job.pending;
-        if (!pending.leaveBundle() || !pending.moveTo(AppendState.UNRESOLVED)) return;
+        if (!pending.leaveBundle() || !pending.moveTo(new AppendState.Unresolved())) return;
         pending.timeAs(Stage.RESOLVE);
         if (needsMoreTime(pending)) {
             resent.run(pending, checker -> submit(job, checker).thenCompose(Function.identity()));
@@ -227,13 +227,13 @@ final class Resolver {
         }
         long beganNanos = env.nanoTime();
         boolean inTime = false;
-        pending.moveTo(AppendState.COUNTING);
+        pending.moveTo(new AppendState.Counting());
         try {
             findings.advance(history, rules);
             inTime = !pending.isAnswered();
             return findings;
         } finally {
-            pending.moveTo(AppendState.UNRESOLVED);
+            pending.moveTo(new AppendState.Unresolved());
             if (!inTime || earlier != null)
                 unfinished.save(pending.key(), pending.caller.token(), generation, findings.progress());
             else if (env.nanoTime() - beganNanos > UnfinishedChecks.LEAST_KEPT_NANOS && crossCheck.areNeeded())

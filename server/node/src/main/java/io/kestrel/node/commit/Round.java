@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The verdicts of one turn of the commit loop. They hold only if the log comes to end in {@code restsOn}: this round's
+ * The verdicts of one step of the commit loop. They hold only if the log comes to end in {@code restsOn}: this round's
  * batch, or the one before if it accepted nothing. A position would not do, since another batch may take it.
  */
 record Round(CompletableFuture<ChainHead> restsOn, boolean hasBatch, List<Decided> decided) {

@@ -6,8 +6,8 @@ import io.kestrel.model.Member;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Note;
-import io.kestrel.node.confirm.CrossCheck;
-import io.kestrel.node.confirm.IndexDisputes;
+import io.kestrel.node.poll.CrossCheck;
+import io.kestrel.node.poll.IndexDisputes;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Workers;
@@ -191,10 +191,10 @@ final class SecondIndex implements Intake.Claims {
         }
     }
 
-    /** A note says nothing unless it is another voter's, and about these very bytes as of the same position. */
+    /** A note says nothing unless it is another voter's, and about this very append as of the same position. */
     private static Match compare(String front, Findings findings, @Nullable Note note, List<Member> voters) {
         return note != null && isWitnessFor(front, note.witness(), voters) && isAbout(findings, note)
-                ? findings.digest().compareWith(note.digest())
+                ? findings.exactDigest().compareWith(note.digest())
                 : Match.UNCLEAR;
     }
 

@@ -83,7 +83,7 @@ final class TurnKeeper implements AutoCloseable {
         this.failures = workers.failures();
 
         this.turns = new Turns<>(mostHeld, this::release);
-        this.loop = env.newLoop("turns", this::turn, workers.onFatal());
+        this.loop = env.newLoop("turns", this::step, workers.onFatal());
         loop.start();
     }
 
@@ -172,7 +172,7 @@ final class TurnKeeper implements AutoCloseable {
         loop.signal();
     }
 
-    private long turn() {
+    private long step() {
         int taken = 0;
         for (; taken < MOST_AT_ONCE && inbox.poll() instanceof Runnable task; taken++) task.run();
         long nowNanos = env.nanoTime();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * How far the appends that ran out of time had come, by their keys, so that a resend goes on from there.
  *
  * <p>When it is full, newcomers are left out. Making room for them would let a crowd push each other out for ever, whereas
- * those that are in only get further, settle and leave. The eldest always has room, so no request is too large to get its turn.
+ * those that are in only get further, settle and leave. The eldest always has room, so no request is too large to settle.
  *
  * <p>One token cannot keep the others out, though. The token that holds the most makes room for one that would still hold less.
  */

@@ -138,7 +138,7 @@ final class Uplink implements Destination {
                 break;
             }
             var resolved = ready.remove().state() instanceof AppendState.Resolved found ? found : null;
-            if (!next.moveTo(AppendState.SHIPPED)) continue;
+            if (!next.moveTo(new AppendState.Shipped())) continue;
             next.timeAs(Stage.UPSTREAM);
             appends.add(next);
             requests.add(toForward(next, resolved == null ? null : resolved.findings(), nowNanos));

@@ -9,7 +9,7 @@ import io.kestrel.model.Member;
 import io.kestrel.node.api.PeerServices;
 import io.kestrel.node.bundle.Note;
 import io.kestrel.node.bundle.WitnessWire;
-import io.kestrel.node.confirm.BareBody;
+import io.kestrel.node.poll.BareBody;
 import io.kestrel.node.previous.PreviousPeers;
 import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.ColdLookUps;

@@ -1,12 +1,14 @@
 /**
- * The way of an append. {@link io.kestrel.node.commit.Appends} accepts it on any node.
+ * The path of an append. {@link io.kestrel.node.commit.Appends} accepts it on any node, and {@code AppendState} says where it is.
  *
- * <p>On a follower the {@code Front} asks the index, and the {@code Uplink} sends it to the leader in a bundle. There the {@code
- * Intake} takes it in, and the {@code FrontChecks} compare those findings with the leader's own.
+ * <p>It waits in a {@code FrontQueue} until the node's {@code Front} resolves it with its bundle, perhaps beside one of the {@code
+ * Witnesses}. On a follower the {@code Uplink} sends that bundle to the leader's {@code Intake}, and on the leader it goes to {@code
+ * OwnBundles}.
  *
- * <p>On the leader a large one waits in the {@code LargeAppendLimiter}, the {@code Resolver} asks the index and, unless a front has agreed,
- * has another voter's {@code ConfirmationService} confirm the findings. Then
- * the {@code CommitLoop} sequences it, the {@code Proposer} compresses its batch, and {@code Answers} replies once that has been
- * applied. A loser on a hot tag waits for its turn in the {@code TurnKeeper}.
+ * <p>There it passes the {@code Gates}, and the {@code SecondIndex} lets it through if two indexes agree. If it cannot tell, the
+ * {@code Resolver} counts the append alone and has the voters polled. Then the {@code CommitLoop} judges it, the {@code Proposer} seals
+ * its batch, and {@code Answers} replies once that has been applied.
+ *
+ * <p>Indexes <i>agree</i>, and a majority <i>confirms</i> its leader. A <i>turn</i> is a loser's on a hot tag, in the {@code TurnKeeper}.
  */
 package io.kestrel.node.commit;

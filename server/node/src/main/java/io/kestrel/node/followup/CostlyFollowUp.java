@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One follow-up that is read, resolved and confirmed apart from the others, in the fair queue of costly appends. */
+/** One follow-up that is read, resolved and polled apart from the others, in the fair queue of costly appends. */
 final class CostlyFollowUp {
     /** It goes on from there at its next turn. */
     private static final Duration LONGEST_ATTEMPT = Duration.ofHours(1);
@@ -23,7 +23,7 @@ final class CostlyFollowUp {
 
     /**
      * <pre>
-     * AT_WORK    -> READY       its findings are confirmed
+     * AT_WORK    -> READY       its findings are agreed
      * AT_WORK    -> UNFINISHED  it lost its place in the queue, or was outrun
      * AT_WORK    -> FAILED      it found no room, or the index was closed. It starts anew.
      * READY      -> UNFINISHED  it is offered. If it has another turn, the serial step has sent it back.
@@ -86,7 +86,7 @@ final class CostlyFollowUp {
         IndexView view = tools.state().indexed().view();
         findings.advance(new IndexHistory(view), step.rules(view)).prepare();
         return tools.crossCheck()
-                .confirm(findings, step.waitlist, caller, null)
+                .poll(findings, step.waitlist, caller, null)
                 .thenApply(mayBeJudged -> mayBeJudged ? Stage.READY : Stage.UNFINISHED);
     }
 

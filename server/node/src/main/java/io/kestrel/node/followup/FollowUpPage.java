@@ -34,7 +34,7 @@ final class FollowUpPage {
     private static final Duration LONGEST_IN_LINE = Duration.ofMillis(2);
 
     /** The whole page waits for this. */
-    private static final Duration LONGEST_CONFIRMATION = Duration.ofMillis(250);
+    private static final Duration LONGEST_POLL = Duration.ofMillis(250);
 
     private static final long AWAIT_REPAIR_MILLIS = 500;
 
@@ -140,11 +140,11 @@ final class FollowUpPage {
         if (followUp.hasManyNames() || !(findQuickly(followUp) instanceof Findings findings))
             return CompletableFuture.completedFuture(asCostly(followUp));
         made.add(findings);
-        Caller caller = tools.callerWithin(LONGEST_CONFIRMATION, charge);
-        var confirmed = tools.crossCheck().confirm(findings, step.waitlist, caller, null);
+        Caller caller = tools.callerWithin(LONGEST_POLL, charge);
+        var polled = tools.crossCheck().poll(findings, step.waitlist, caller, null);
         return tools.workers()
                 .deadlines()
-                .limit(confirmed, caller.deadlineNanos(), Unavailable::timedOut)
+                .limit(polled, caller.deadlineNanos(), Unavailable::timedOut)
                 .handle((mayBeJudged, failure) -> {
                     if (failure != null) return asCostly(followUp);
                     return mayBeJudged ? new FollowUpMove.Judge(followUp, findings, () -> {}) : followUp.postponedBy(1);

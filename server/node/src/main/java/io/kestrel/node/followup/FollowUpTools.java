@@ -3,7 +3,7 @@ package io.kestrel.node.followup;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
-import io.kestrel.node.confirm.CrossCheck;
+import io.kestrel.node.poll.CrossCheck;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Workers;

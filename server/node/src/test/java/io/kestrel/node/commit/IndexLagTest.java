@@ -1,13 +1,13 @@
 package io.kestrel.node.commit;
 
-import static io.kestrel.node.confirm.Opinion.None.BUSY;
-import static io.kestrel.node.confirm.Opinion.None.UNABLE;
+import static io.kestrel.node.poll.Opinion.None.BUSY;
+import static io.kestrel.node.poll.Opinion.None.UNABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.node.commit.IndexLag.State;
-import io.kestrel.node.confirm.Opinion;
+import io.kestrel.node.poll.Opinion;
 import org.junit.jupiter.api.Test;
 
 class IndexLagTest {

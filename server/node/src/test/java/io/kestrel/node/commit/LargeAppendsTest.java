@@ -60,7 +60,7 @@ class LargeAppendsTest {
         assertThat(onward.poll()).isSameAs(costly);
         PendingAppend other = passAfterASmallOne(append(2, MIB));
 
-        costly.moveTo(AppendState.COUNTING);
+        costly.moveTo(new AppendState.Counting());
 
         assertThat(onward.poll(60, TimeUnit.SECONDS)).isSameAs(other);
     }

@@ -58,7 +58,7 @@ enum Bug {
             Promise.WITHIN_RULES,
             new Gutted("sequencer.Sequencer", "changeRules"),
             // Without this no other voter confirms findings that lack the rule, and the order is only refused.
-            new Gutted("node.confirm.CrossCheck", "areNeeded")),
+            new Gutted("node.poll.CrossCheck", "areNeeded")),
     BALANCE_IGNORES_THE_WINDOW(
             Fault.SLOW_DISK,
             Promise.WITHIN_LIMITS,
@@ -87,9 +87,7 @@ enum Bug {
             new Gutted("index.BatchCheck", "disagreement")),
     /** The leader's own findings are judged, so no answer is wrong. */
     WRONG_INDEX_IS_LEFT_ALONE(
-            Fault.FRONT_HAS_A_WRONG_INDEX,
-            Promise.DAMAGE_IS_REPAIRED,
-            new Gutted("node.confirm.IndexDisputes", "accuse")),
+            Fault.FRONT_HAS_A_WRONG_INDEX, Promise.DAMAGE_IS_REPAIRED, new Gutted("node.poll.IndexDisputes", "accuse")),
     /** It forgets what this node's index has, as if no findings could be older than that. */
     WINDOW_FORGETS_TOO_SOON(Fault.FRONT_LAGS, Promise.CONDITIONAL, new Gutted("sequencer.Window", "meets", 1)),
     /** The leader is asked, but nobody waits to reach the head that it names. */

@@ -25,7 +25,7 @@ class PlantedInSimulationTest {
         WINDOW_FORGETS_TOO_SOON("LAGGING_INDEX", Promise.CONDITIONAL, new Gutted("sequencer.Window", "meets", 1)),
         ENDED_EPOCH_DECLINES("STRAGGLER", Promise.DECLINED_IS_TRUE, new Gutted("node.commit.Epoch", "hasEnded")),
         LEADER_ASKS_NO_SECOND_INDEX(
-                "WRONG_INDEX", Promise.CONDITIONAL, new Gutted("node.confirm.CrossCheck", "areNeeded")),
+                "WRONG_INDEX", Promise.CONDITIONAL, new Gutted("node.poll.CrossCheck", "areNeeded")),
         WITNESS_ALWAYS_AGREES(
                 "WRONG_INDEX", Promise.CONDITIONAL, new Replaced("node.commit.SecondIndex", "compare", "same")),
         NOTE_ON_OTHER_BYTES_COUNTS(

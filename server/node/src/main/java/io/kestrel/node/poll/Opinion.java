@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.sequencer.FindingsDigest;
@@ -8,14 +8,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
-/** What a voter says to one group of a {@link ConfirmRequest}. */
+/** What a voter says to one group of a {@link PollRequest}. */
 public sealed interface Opinion {
     /** @param rulesAsOf the head whose rules it has applied */
     record Found(FindingsDigest digest, ChainHash rulesAsOf) implements Opinion {}
 
     /** Their order is part of the peer protocol. One alone stands for every group of its request. */
     enum None implements Opinion {
-        /** Memory does not suffice, so it is to be asked about this group alone. */
+        /** It could not be looked up soon, so it is to be asked about this group alone. */
         NEEDS_TIME,
         /** It is to be asked again. */
         BUSY,

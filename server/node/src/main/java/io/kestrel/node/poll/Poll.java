@@ -1,11 +1,11 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 /** What the other voters have said of one group's findings, and what follows from that. */
 record Poll(int agree, int differ, int unclear, int unable, int silent, int awaited) {
     enum Result {
         OPEN,
         /** Two indexes agree. Any that differs is the wrong one. */
-        CONFIRMED,
+        AGREED,
         /** Two differ from the leader's. */
         LEADER_IS_WRONG,
         /** One differs, and no third can say. */
@@ -17,7 +17,7 @@ record Poll(int agree, int differ, int unclear, int unable, int silent, int awai
     }
 
     Result result() {
-        if (agree > 0) return Result.CONFIRMED;
+        if (agree > 0) return Result.AGREED;
         if (differ > 1) return Result.LEADER_IS_WRONG;
         if (awaited > 0) return Result.OPEN;
         if (unclear > 0) return Result.UNCLEAR;

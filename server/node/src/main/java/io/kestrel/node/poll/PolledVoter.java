@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.peer.Peers;
@@ -19,13 +19,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Another voter, as the leader asks it. It belongs to the thread of {@link CrossCheck}. */
-final class Confirmer {
+final class PolledVoter {
     /** It fills a usual packet. */
     static final int LEAST_LARGE_BYTES = 1500;
 
     private static final int BUNDLE_BYTES = 64 << 10;
 
-    /** A call keeps its groups in memory although another voter has confirmed them, and they are not charged for any more. */
+    /** A call keeps its groups in memory although another voter has agreed on them, and they are not charged for any more. */
     static final long MOST_UNANSWERED_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     /** Beyond the time that the voter is given. */
@@ -38,7 +38,7 @@ final class Confirmer {
     private static final long SILENCE_LASTS_NANOS = 2 * PROBE_TIMEOUT.toNanos();
 
     interface Listener {
-        void onOpinion(OpenQuestion question, Confirmer voter, Opinion opinion);
+        void onOpinion(OpenQuestion question, PolledVoter voter, Opinion opinion);
     }
 
     final Member member;
@@ -66,7 +66,7 @@ final class Confirmer {
     private long probedLargeNanos;
     private long probedNanos;
 
-    Confirmer(
+    PolledVoter(
             NodeEnvironment env, Member member, Peers network, long roomBytes, Executor ownThread, Listener listener) {
         this.env = env;
         this.probedLargeNanos = env.nanoTime() - BETWEEN_PROBES_NANOS;
@@ -131,17 +131,17 @@ final class Confirmer {
         long nowNanos = env.nanoTime();
         if (isSilent(nowNanos) || !hasRoomFor(Kind.of(questions.getFirst())))
             return CompletableFuture.failedFuture(Unavailable.overloaded());
-        List<ConfirmRequest.Part> parts =
+        List<PollRequest.Part> parts =
                 questions.stream().map(question -> question.toPart(nowNanos)).toList();
         OpenQuestion first = questions.getFirst();
-        var request = new ConfirmRequest(first.isQuick, indexed.position(), indexed.timestampMillis(), parts);
+        var request = new PollRequest(first.isQuick, indexed.position(), indexed.timestampMillis(), parts);
         Duration timeout = CALL_MARGIN.plusNanos(
                 first.isQuick ? 0 : Math.max(0, parts.getFirst().nanosLeft()));
         PeerNetwork.Lane lane = first.bytes() > BUNDLE_BYTES ? PeerNetwork.Lane.BULK : PeerNetwork.Lane.CALLS;
         return network.call(
                         member.peerAddress(),
                         lane,
-                        PeerServices.CONFIRM_FINDINGS,
+                        PeerServices.POLL_FINDINGS,
                         request.encode(),
                         request.tail(),
                         timeout)
@@ -168,8 +168,8 @@ final class Confirmer {
     void probe(long nowNanos) {
         if (isProbed || nowNanos - probedNanos < BETWEEN_PROBES_NANOS) return;
         isProbed = true;
-        byte[] request = new ConfirmRequest(true, 0, 0, List.of()).encode();
-        var _ = network.call(member.peerAddress(), PeerServices.CONFIRM_FINDINGS, request, PROBE_TIMEOUT)
+        byte[] request = new PollRequest(true, 0, 0, List.of()).encode();
+        var _ = network.call(member.peerAddress(), PeerServices.POLL_FINDINGS, request, PROBE_TIMEOUT)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             isProbed = false;
@@ -186,8 +186,8 @@ final class Confirmer {
         owesALargeAnswer = true;
         var _ = network.call(
                         member.peerAddress(),
-                        PeerServices.CONFIRM_FINDINGS,
-                        ConfirmRequest.largeProbe(bytes, env.randomLong()),
+                        PeerServices.POLL_FINDINGS,
+                        PollRequest.largeProbe(bytes, env.randomLong()),
                         PROBE_TIMEOUT)
                 .whenCompleteAsync(
                         (_, failure) -> {

@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.protocol.direct.BareGroup;
 import io.kestrel.sequencer.flat.FlatGroup;

@@ -4,12 +4,13 @@ import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
 import io.kestrel.model.UnavailableException;
+import io.kestrel.node.admission.Charge;
 import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
-import io.kestrel.node.confirm.ConfirmRequest;
-import io.kestrel.node.confirm.Opinion;
+import io.kestrel.node.poll.Opinion;
+import io.kestrel.node.poll.PollRequest;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
@@ -22,7 +23,10 @@ import io.kestrel.sequencer.MemoryGrant;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,7 +36,7 @@ import java.util.function.Function;
  * Tells the leader what this voter's index finds for a group, as of the position of the leader's own findings. The work has the
  * bounds of that client's requests.
  */
-final class ConfirmationService implements PeerNetwork.Handler {
+final class PollService implements PeerNetwork.Handler {
     private static final long LONGEST_WAIT_FOR_INDEX_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Of a count that has ended, and may never be asked for again. */
@@ -49,7 +53,7 @@ final class ConfirmationService implements PeerNetwork.Handler {
     private final UnfinishedChecks unfinished;
     private final IndexLag lag;
 
-    ConfirmationService(
+    PollService(
             LocalState state,
             BooleanSupplier isIndexDisputed,
             RemoteCallers callers,
@@ -75,26 +79,26 @@ final class ConfirmationService implements PeerNetwork.Handler {
 
     @Override
     public CompletableFuture<byte[]> handle(byte[] bytes) {
-        ConfirmRequest request = ConfirmRequest.decode(bytes);
+        PollRequest request = PollRequest.decode(bytes);
         if (request.parts().isEmpty()) return CompletableFuture.completedFuture(new byte[0]);
         if (isIndexDisputed.getAsBoolean() || !HeapLimits.hasRoomFor(bytes.length)) return say(Opinion.None.UNABLE);
         if (state.indexed().current() == null) return sayItLags();
 
-        ConfirmRequest.Part first = request.parts().getFirst();
+        PollRequest.Part first = request.parts().getFirst();
         var sender = new Caller(first.client(), env.nanoTime() + first.nanosLeft());
         Caller caller = request.isQuick() ? sender.holding(bundles.open()) : callers.open(sender);
         if (!caller.charge().tryGrow(bytes.length)) return say(Opinion.None.BUSY);
         return state.indexed()
                 .reach(request.position(), request.timestampMillis(), env.nanoTime() + LONGEST_WAIT_FOR_INDEX_NANOS)
-                .handle((view, behind) -> {
-                    if (behind != null) return sayItLags();
-                    lag.onCaughtUp();
-                    if (!request.isQuick()) return findInPool(first, caller);
-                    IndexView inMemory = view.withoutFileReads();
-                    return CompletableFuture.completedFuture(Opinion.encode(request.parts().stream()
-                            .map(part -> findBriefly(part, inMemory))
-                            .toList()));
-                })
+                .handleAsync(
+                        (view, behind) -> {
+                            if (behind != null) return sayItLags();
+                            lag.onCaughtUp();
+                            return request.isQuick()
+                                    ? findTogether(request.parts(), view, caller.charge())
+                                    : findInPool(first, caller);
+                        },
+                        workers.checks())
                 .thenCompose(Function.identity())
                 .whenComplete((_, _) -> caller.charge().release());
     }
@@ -107,28 +111,45 @@ final class ConfirmationService implements PeerNetwork.Handler {
         return say(lag.answer(now, indexed.end()));
     }
 
-    /** The time limit bounds its memory too. */
-    private Opinion findBriefly(ConfirmRequest.Part part, IndexView view) {
-        try {
-            return env.briefly(() -> find(new Findings(Intake.read(part.body(), part.isLone())), part, view));
-        } catch (OutOfTimeException _) {
-            return Opinion.None.NEEDS_TIME;
-        } catch (RuntimeException failure) {
-            workers.failures().explain(failure);
-            return Opinion.None.BUSY;
+    private CompletableFuture<byte[]> findTogether(List<PollRequest.Part> parts, IndexView view, Charge charge) {
+        long nowNanos = env.nanoTime();
+        boolean mayRead = state.readiness().diskFault() == null;
+        Map<Long, BundleLookUp> byHead = new HashMap<>();
+        List<CompletableFuture<Opinion>> opinions = new ArrayList<>(parts.size());
+        for (PollRequest.Part part : parts) {
+            BundleLookUp index = byHead.computeIfAbsent(
+                    part.asOf(),
+                    asOf -> new BundleLookUp(
+                            state,
+                            workers,
+                            view,
+                            asOf,
+                            view.end().closedKeys(),
+                            view.end().rules()));
+            var caller = new Caller(part.client(), nowNanos + part.nanosLeft(), charge);
+            var found = index.find(Intake.read(part.body(), part.isLone()), caller, mayRead);
+            opinions.add(
+                    found == null
+                            ? CompletableFuture.completedFuture(Opinion.None.NEEDS_TIME)
+                            : found.thenApply(findings ->
+                                    findings == null ? Opinion.None.NEEDS_TIME : opinionOf(findings, view)));
         }
+        return CompletableFuture.allOf(opinions.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> Opinion.encode(opinions.stream()
+                        .map(done -> done.getNow(Opinion.None.BUSY))
+                        .toList()));
     }
 
-    private CompletableFuture<byte[]> findInPool(ConfirmRequest.Part part, Caller caller) {
+    private CompletableFuture<byte[]> findInPool(PollRequest.Part part, Caller caller) {
         if (state.readiness().diskFault() != null) return say(Opinion.None.UNABLE);
         var grant = new ChargedGrant(caller.charge());
         return workers.resolves()
                 .submit(caller, () -> findAcrossAttempts(part, caller, grant))
                 .exceptionally(_ -> grant.hasRefusedForGood() ? Opinion.None.UNABLE : Opinion.None.BUSY)
-                .thenCompose(ConfirmationService::say);
+                .thenCompose(PollService::say);
     }
 
-    private Opinion findAcrossAttempts(ConfirmRequest.Part part, Caller caller, MemoryGrant grant) {
+    private Opinion findAcrossAttempts(PollRequest.Part part, Caller caller, MemoryGrant grant) {
         FlatGroup group = Intake.layOut(
                 part.body(),
                 part.isLone(),
@@ -157,10 +178,14 @@ final class ConfirmationService implements PeerNetwork.Handler {
         }
     }
 
-    private static Opinion find(Findings findings, ConfirmRequest.Part part, IndexView view) {
+    private static Opinion find(Findings findings, PollRequest.Part part, IndexView view) {
         findings.advance(
                 IndexHistory.asOf(view, part.asOf(), view.end().closedKeys()),
                 view.end().rules());
+        return opinionOf(findings, view);
+    }
+
+    private static Opinion opinionOf(Findings findings, IndexView view) {
         return new Opinion.Found(findings.digest(), view.end().chain().hash());
     }
 

@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.node.bundle.Forwarded;
 import java.nio.ByteBuffer;
@@ -13,10 +13,10 @@ import java.util.SplittableRandom;
  * isQuick:1 position:8 timestamp:8 (client:8 nanosLeft:8 asOf:8 isLone:1 length:4 body)*
  * </pre>
  *
- * @param isQuick whether the voter is to answer from memory alone. If not, there is one group.
+ * @param isQuick whether the voter is to answer only what it can soon. If not, there is one group.
  * @param position with the timestamp, where the leader's index ends. The voter waits until its own does.
  */
-public record ConfirmRequest(boolean isQuick, long position, long timestampMillis, List<Part> parts) {
+public record PollRequest(boolean isQuick, long position, long timestampMillis, List<Part> parts) {
     /** More than a jumbo frame. */
     private static final int MOST_PROBE_BYTES = 10_000;
 
@@ -32,7 +32,7 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
         byte[] probe = new byte[Math.min(bytes, MOST_PROBE_BYTES)];
         new SplittableRandom(seed).nextBytes(probe);
         return ByteBuffer.wrap(probe)
-                .put(new ConfirmRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode())
+                .put(new PollRequest(true, POSITION_OF_A_PROBE, 0, List.of()).encode())
                 .array();
     }
 
@@ -57,9 +57,9 @@ public record ConfirmRequest(boolean isQuick, long position, long timestampMilli
     }
 
     /** @throws RuntimeException if the bytes are no such request */
-    public static ConfirmRequest decode(byte[] bytes) {
+    public static PollRequest decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        var request = new ConfirmRequest(in.get() != 0, in.getLong(), in.getLong(), new ArrayList<>());
+        var request = new PollRequest(in.get() != 0, in.getLong(), in.getLong(), new ArrayList<>());
         while (request.position != POSITION_OF_A_PROBE && in.hasRemaining())
             request.parts.add(
                     new Part(in.getLong(), in.getLong(), in.getLong(), in.get() != 0, Forwarded.readPart(in)));

@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class ConfirmerTest {
+class PolledVoterTest {
     private static final long GREEDY = Caller.clientOf(1L << 50, 1);
     private static final long MODEST = Caller.clientOf(2L << 50, 1);
 
@@ -46,24 +46,24 @@ class ConfirmerTest {
         try (var ports = new ClaimedPorts();
                 PeerNetwork leader = open("n1", ports);
                 PeerNetwork voter = open("n2", ports)) {
-            voter.serve(PeerServices.CONFIRM_FINDINGS, bytes -> {
-                ConfirmRequest request = ConfirmRequest.decode(bytes);
+            voter.serve(PeerServices.POLL_FINDINGS, bytes -> {
+                PollRequest request = PollRequest.decode(bytes);
                 return !request.isQuick() && request.parts().getFirst().client() == GREEDY
                         ? new CompletableFuture<>()
                         : CompletableFuture.completedFuture(Opinion.encode(List.of(Opinion.None.UNABLE)));
             });
-            var confirmer = new Confirmer(
+            var polled = new PolledVoter(
                     NodeEnvironment.SYSTEM,
                     voter.self(),
                     leader,
                     10_000,
                     tasks::add,
                     (question, _, opinion) -> heard.put(question, opinion));
-            for (int question = 0; question < 30; question++) confirmer.ask(question(GREEDY, false));
+            for (int question = 0; question < 30; question++) polled.ask(question(GREEDY, false));
 
-            assertThat(answer(confirmer, question(GREEDY, false))).isEqualTo(Opinion.None.BUSY);
-            assertThat(answer(confirmer, question(GREEDY, true))).isEqualTo(Opinion.None.UNABLE);
-            assertThat(answer(confirmer, question(MODEST, false))).isEqualTo(Opinion.None.UNABLE);
+            assertThat(answer(polled, question(GREEDY, false))).isEqualTo(Opinion.None.BUSY);
+            assertThat(answer(polled, question(GREEDY, true))).isEqualTo(Opinion.None.UNABLE);
+            assertThat(answer(polled, question(MODEST, false))).isEqualTo(Opinion.None.UNABLE);
         }
     }
 
@@ -80,17 +80,17 @@ class ConfirmerTest {
     /** Requests to another machine are compressed. */
     @Test
     void aLargeProbeStaysLargeOnTheWire() throws IOException {
-        byte[] probe = ConfirmRequest.largeProbe(10_000, 1);
+        byte[] probe = PollRequest.largeProbe(10_000, 1);
 
         try (var packed = new DeflaterInputStream(new ByteArrayInputStream(probe))) {
             assertThat(packed.readAllBytes().length).isGreaterThan(9_900);
         }
-        assertThat(ConfirmRequest.decode(probe).parts()).isEmpty();
+        assertThat(PollRequest.decode(probe).parts()).isEmpty();
     }
 
-    private Opinion answer(Confirmer confirmer, OpenQuestion question) throws InterruptedException {
-        confirmer.ask(question);
-        confirmer.send(ChainHead.EMPTY);
+    private Opinion answer(PolledVoter polled, OpenQuestion question) throws InterruptedException {
+        polled.ask(question);
+        polled.send(ChainHead.EMPTY);
         while (true) {
             if (heard.get(question) instanceof Opinion opinion) return opinion;
             tasks.take().run();
@@ -109,7 +109,7 @@ class ConfirmerTest {
         var findings = new Findings(FlatGroup.of(Group.of(Append.of(event))));
         return new OpenQuestion(
                 findings.advance(emptyLog, RuleSet.EMPTY),
-                new Waitlist(),
+                new Waitlist(System::nanoTime),
                 Caller.within(client, Duration.ofHours(1)),
                 System.nanoTime());
     }

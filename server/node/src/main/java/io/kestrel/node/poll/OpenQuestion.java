@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.log.batch.ChainHash;
 import io.kestrel.model.RuleSet;
@@ -39,7 +39,7 @@ final class OpenQuestion {
         UNABLE
     }
 
-    final CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+    final CompletableFuture<Boolean> mayBeJudged = new CompletableFuture<>();
     final Caller caller;
     final Waitlist waitlist;
     final long openedNanos;
@@ -77,10 +77,10 @@ final class OpenQuestion {
         return body.remaining();
     }
 
-    ConfirmRequest.Part toPart(long nowNanos) {
+    PollRequest.Part toPart(long nowNanos) {
         long nanosLeft =
                 Math.min(caller.deadlineNanos() - nowNanos, Math.max(LEAST_ATTEMPT_NANOS, nowNanos - openedNanos));
-        return new ConfirmRequest.Part(caller.client(), nanosLeft, asOf, isLone, body.duplicate());
+        return new PollRequest.Part(caller.client(), nanosLeft, asOf, isLone, body.duplicate());
     }
 
     boolean isOverdue(long nowNanos) {
@@ -117,13 +117,13 @@ final class OpenQuestion {
         return other.latestKeys() == digest.latestKeys() && atItsHead != null && atItsHead.equals(rules);
     }
 
-    Poll poll(List<Confirmer> voters, long nowNanos) {
+    Poll poll(List<PolledVoter> voters, long nowNanos) {
         int agree = 0;
         int differ = 0;
         int unclear = 0;
         int unable = 0;
         int silent = 0;
-        for (Confirmer voter : voters) {
+        for (PolledVoter voter : voters) {
             switch (stances.getOrDefault(voter.id(), Stance.ASKED)) {
                 case AGREES -> agree++;
                 case DIFFERS -> differ++;

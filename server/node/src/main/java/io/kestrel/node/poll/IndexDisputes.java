@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Peers;

@@ -1,4 +1,4 @@
-package io.kestrel.node.confirm;
+package io.kestrel.node.poll;
 
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Peers;
@@ -29,8 +29,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the leader, has each group's findings confirmed by another voter's index before they are judged. It asks the voter that last
- * confirmed one, and all of them if that one is slow or does not agree. A {@link Poll} decides.
+ * On the leader, polls the other voters about findings that no front and witness have agreed on. It asks the voter that last
+ * agreed, and all of them if that one is slow or does not agree. A {@link Poll} decides.
  *
  * <p>If no other voter of its majority has an index to ask, the leader's own has to do. It then says so in its status.
  */
@@ -61,10 +61,10 @@ public final class CrossCheck implements AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     private final List<OpenQuestion> open = new ArrayList<>();
-    private final LongAdder confirmed = new LongAdder();
-    private final LongAdder unconfirmed = new LongAdder();
+    private final LongAdder agreed = new LongAdder();
+    private final LongAdder onOneIndex = new LongAdder();
 
-    private List<Confirmer> voters = List.of();
+    private List<PolledVoter> voters = List.of();
     private String preferred = "";
     private long racedNanos;
     private long largeOnesWaitedNanos;
@@ -91,7 +91,7 @@ public final class CrossCheck implements AutoCloseable {
         this.rulesAt = rulesAt;
         this.disputes = disputes;
         this.deadlines = workers.deadlines();
-        this.loop = env.newLoop("confirm", this::turn, workers.onFatal());
+        this.loop = env.newLoop("poll", this::step, workers.onFatal());
         loop.start();
     }
 
@@ -106,14 +106,14 @@ public final class CrossCheck implements AutoCloseable {
      *
      * @param dissenter a voter whose index is already known to differ on them
      */
-    public CompletableFuture<Boolean> confirm(
+    public CompletableFuture<Boolean> poll(
             Findings findings, Waitlist waitlist, Caller caller, @Nullable String dissenter) {
         if (!areNeeded()) return CompletableFuture.completedFuture(joins(findings, waitlist));
         var question = new OpenQuestion(findings, waitlist, caller, env.nanoTime());
         if (!joins(findings, waitlist)) return CompletableFuture.completedFuture(false);
         if (dissenter != null) question.stances.put(dissenter, OpenQuestion.Stance.DIFFERS);
         post(() -> begin(question));
-        return question.confirmed;
+        return question.mayBeJudged;
     }
 
     private static boolean joins(Findings findings, Waitlist waitlist) {
@@ -128,7 +128,7 @@ public final class CrossCheck implements AutoCloseable {
     }
 
     public Map<String, Object> details() {
-        return Map.of("confirmed", confirmed.sum(), "unconfirmed", unconfirmed.sum(), "fenced", disputes.fenced());
+        return Map.of("confirmed", agreed.sum(), "unconfirmed", onOneIndex.sum(), "fenced", disputes.fenced());
     }
 
     public List<String> warnings() {
@@ -142,17 +142,17 @@ public final class CrossCheck implements AutoCloseable {
         loop.signal();
     }
 
-    private long turn() {
+    private long step() {
         if (tasks.isEmpty()) return Loop.UNTIL_SIGNALLED;
         voters = consensus.members().stream()
                 .filter(member -> !member.id().equals(network.self().id()))
-                .map(this::confirmerOf)
+                .map(this::voterOf)
                 .toList();
         for (int left = tasks.size(); left > 0; left--) tasks.remove().run();
-        for (Confirmer voter : voters) voter.send(indexed.end());
+        for (PolledVoter voter : voters) voter.send(indexed.end());
         reachesNobody = env.nanoTime() - largeOnesWaitedNanos < PROBES_GO_ON_NANOS
                 && !voters.isEmpty()
-                && voters.stream().allMatch(Confirmer::owesALargeAnswer)
+                && voters.stream().allMatch(PolledVoter::owesALargeAnswer)
                 && consensus.role() == NodeStatus.Role.LEADER;
         if (!isSweepDue && (!open.isEmpty() || reachesNobody)) {
             isSweepDue = true;
@@ -161,11 +161,11 @@ public final class CrossCheck implements AutoCloseable {
         return Loop.AGAIN;
     }
 
-    private Confirmer confirmerOf(Member member) {
-        for (Confirmer known : voters) {
+    private PolledVoter voterOf(Member member) {
+        for (PolledVoter known : voters) {
             if (known.id().equals(member.id()) && known.member.peerAddress().equals(member.peerAddress())) return known;
         }
-        return new Confirmer(env, member, network, Confirmer.MOST_UNANSWERED_BYTES, this::post, this::onOpinion);
+        return new PolledVoter(env, member, network, PolledVoter.MOST_UNANSWERED_BYTES, this::post, this::onOpinion);
     }
 
     private void begin(OpenQuestion question) {
@@ -175,7 +175,7 @@ public final class CrossCheck implements AutoCloseable {
             preferred = "";
         }
         question.isForAll = true;
-        for (Confirmer voter : voters) {
+        for (PolledVoter voter : voters) {
             if (!voter.id().equals(preferred) || !question.stances.isEmpty()) continue;
             question.isForAll = false;
             voter.ask(question);
@@ -184,10 +184,10 @@ public final class CrossCheck implements AutoCloseable {
     }
 
     /** A voter that was busy is asked again only in the next sweep. */
-    private void onOpinion(OpenQuestion question, Confirmer voter, Opinion opinion) {
+    private void onOpinion(OpenQuestion question, PolledVoter voter, Opinion opinion) {
         boolean wasForAll = question.isForAll;
         question.hear(voter.id(), opinion, rulesAt);
-        if (question.confirmed.isDone()) {
+        if (question.mayBeJudged.isDone()) {
             if (question.stances.containsValue(OpenQuestion.Stance.AGREES))
                 dissenters(question).forEach(disputes::accuse);
             return;
@@ -203,21 +203,21 @@ public final class CrossCheck implements AutoCloseable {
         isSweepDue = false;
         long nowNanos = env.nanoTime();
         for (OpenQuestion question : open) {
-            if (question.confirmed.isDone()) continue;
+            if (question.mayBeJudged.isDone()) continue;
             if (question.caller.deadlineNanos() - nowNanos <= 0
                     || question.caller.charge().isAbandoned())
-                question.confirmed.completeExceptionally(Unavailable.timedOut());
-            else if (question.waitlist.isClosed()) question.confirmed.complete(false);
+                question.mayBeJudged.completeExceptionally(Unavailable.timedOut());
+            else if (question.waitlist.isClosed()) question.mayBeJudged.complete(false);
             else if (!decide(question, nowNanos, true) && (question.isForAll || question.isOverdue(nowNanos)))
                 askAll(question, nowNanos);
         }
-        open.removeIf(question -> question.confirmed.isDone());
+        open.removeIf(question -> question.mayBeJudged.isDone());
         int largestBytes = open.stream()
                 .filter(question -> nowNanos - question.openedNanos > UNTIL_PROBES_NANOS)
                 .mapToInt(question -> question.callBytes)
                 .max()
                 .orElse(0);
-        boolean largeOnesWait = largestBytes >= Confirmer.LEAST_LARGE_BYTES;
+        boolean largeOnesWait = largestBytes >= PolledVoter.LEAST_LARGE_BYTES;
         if (largeOnesWait) {
             largeOnesWaitedNanos = nowNanos;
             probeBytes = largestBytes;
@@ -227,7 +227,7 @@ public final class CrossCheck implements AutoCloseable {
 
     private void askAll(OpenQuestion question, long nowNanos) {
         if (!question.mayBeSentAgain(nowNanos)) return;
-        for (Confirmer voter : voters) {
+        for (PolledVoter voter : voters) {
             voter.ask(question);
             voter.probe(nowNanos);
         }
@@ -237,42 +237,42 @@ public final class CrossCheck implements AutoCloseable {
     private boolean decide(OpenQuestion question, long nowNanos, boolean inSweep) {
         switch (question.poll(voters, nowNanos).result()) {
             case OPEN -> {}
-            case CONFIRMED -> {
+            case AGREED -> {
                 if (question.stances.size() > 1) dissenters(question).forEach(disputes::accuse);
-                confirmed.increment();
-                question.confirmed.complete(true);
+                agreed.increment();
+                question.mayBeJudged.complete(true);
             }
             case LEADER_IS_WRONG -> {
                 disputes.accuseThisNode();
-                question.confirmed.completeExceptionally(Unavailable.indexesDiffer());
+                question.mayBeJudged.completeExceptionally(Unavailable.indexesDiffer());
             }
             case EITHER_IS_WRONG -> {
                 dissenters(question).forEach(disputes::raiseWith);
-                question.confirmed.completeExceptionally(Unavailable.indexesDiffer());
+                question.mayBeJudged.completeExceptionally(Unavailable.indexesDiffer());
             }
             case UNCLEAR -> {
-                if (inSweep) question.confirmed.complete(false);
+                if (inSweep) question.mayBeJudged.complete(false);
             }
             case NO_SECOND_INDEX -> goAlone(question, nowNanos);
         }
-        return question.confirmed.isDone();
+        return question.mayBeJudged.isDone();
     }
 
     private void goAlone(OpenQuestion question, long nowNanos) {
         if (indexed.current() == null) {
-            question.confirmed.completeExceptionally(Unavailable.notReady());
+            question.mayBeJudged.completeExceptionally(Unavailable.notReady());
             return;
         }
         // A sole voter has nothing to put right.
         if (!voters.isEmpty()) wentAloneNanos = nowNanos;
-        unconfirmed.increment();
-        question.confirmed.complete(true);
+        onOneIndex.increment();
+        question.mayBeJudged.complete(true);
     }
 
     private List<String> dissenters(OpenQuestion question) {
         return voters.stream()
                 .filter(voter -> question.stances.get(voter.id()) == OpenQuestion.Stance.DIFFERS)
-                .map(Confirmer::id)
+                .map(PolledVoter::id)
                 .toList();
     }
 
