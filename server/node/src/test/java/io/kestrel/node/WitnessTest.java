@@ -198,7 +198,7 @@ class WitnessTest {
 
     private static PeerNetwork silent(Member voter) {
         var network = PeerNetwork.open(PeerOptions.of("test", voter, voter.peerAddress()));
-        network.serve(PeerServices.CONFIRM_FINDINGS, _ -> new CompletableFuture<>());
+        network.serve(PeerServices.POLL_FINDINGS, _ -> new CompletableFuture<>());
         return network;
     }
 
