@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,6 @@ final class SpentLimits {
     }
 
     private final Map<String, Limit> byTag = new LinkedHashMap<>();
-    private final Predicate<Limit> isSpent = limit -> limit.equals(byTag.get(Task.tagOf(limit)));
 
     void note(Decision<?> decision, int index) {
         Limit limit = decision.knownLimit(index);
@@ -46,7 +44,7 @@ final class SpentLimits {
     @Nullable
     Suspect suspectOf(Decision<?> decision) {
         if (byTag.isEmpty() || decision.key != null || decision.facts.isEmpty()) return null;
-        int index = decision.indexOfKnownLimit(isSpent);
+        int index = decision.indexOfKnownLimit(limit -> limit.equals(byTag.get(Task.tagOf(limit))));
         if (index < 0) return null;
         Limit limit = Objects.requireNonNull(decision.knownLimit(index));
         Selection taken = Selection.count(limit.taken());
