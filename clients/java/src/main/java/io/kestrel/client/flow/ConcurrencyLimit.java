@@ -139,7 +139,8 @@ public final class ConcurrencyLimit {
     }
 
     void startOrQueue(Task task) {
-        if (inFlight < limit && waiting.isEmpty()) {
+        // A crowd that a node holds back keeps its places for long, so the others have as many again.
+        if (waiting.isEmpty() ? inFlight < limit : inFlight < 2 * limit && waiting.holdsOnlyACrowdApartFrom(task)) {
             start(task);
             return;
         }

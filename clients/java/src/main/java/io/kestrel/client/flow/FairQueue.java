@@ -33,6 +33,7 @@ final class FairQueue {
 
     private Map<String, Rank> lastRankOfTag = new HashMap<>();
     private Rank served = new Rank(0);
+    private long lastRank;
     private int size;
     private int tagsKept;
 
@@ -54,7 +55,21 @@ final class FairQueue {
         }
         for (String tag : tags) lastRankOfTag.put(tag, behind.next());
         behind.next().tasks.add(new Waiting(task, nowNanos));
+        lastRank = Math.max(lastRank, behind.number + 1);
         size++;
+    }
+
+    /** Whether most of those that wait are in one line, and this task shares a tag with none that waits. */
+    boolean holdsOnlyACrowdApartFrom(Task task) {
+        long longestLine = lastRank - served.number;
+        if (longestLine <= CrowdLines.FEW || 2 * longestLine < size) return false;
+        List<String> tags = new ArrayList<>();
+        task.addTagsTo(tags);
+        for (String tag : tags) {
+            Rank last = lastRankOfTag.get(tag);
+            if (last != null && last.number >= served.number) return false;
+        }
+        return true;
     }
 
     /** The one that {@link #remove} would give. */

@@ -52,14 +52,25 @@ class ConcurrencyLimitTest {
         crowd.forEach(limit::offer);
         Task bystander = new Plain(TIMEOUT.toNanos(), "fan:other");
         limit.offer(bystander);
+        assertThat(sent).as("it waits for none of the crowd's places").endsWith(bystander);
+        limit.offer(new Plain(TIMEOUT.toNanos(), "fan:799"));
+        assertThat(sent).as("it shares a tag with one that waits").endsWith(bystander);
 
         answerAll(10, 10);
 
         assertThat(sent)
                 .as("the limit has not grown, since answers slowed down")
                 .hasSize(ConcurrencyLimit.INITIAL);
-        assertThat(sent.remove(1)).isSameAs(bystander);
-        assertThat(sent).isEqualTo(crowd.subList(ConcurrencyLimit.INITIAL, 2 * ConcurrencyLimit.INITIAL - 1));
+        assertThat(sent).isEqualTo(crowd.subList(ConcurrencyLimit.INITIAL, 2 * ConcurrencyLimit.INITIAL));
+    }
+
+    @Test
+    void thoseThatPassACrowdAreLimitedToo() {
+        for (int i = 0; i < 800; i++) limit.offer(new Plain(TIMEOUT.toNanos(), "promo:VIP"));
+
+        offer(500);
+
+        assertThat(sent).hasSize(2 * ConcurrencyLimit.INITIAL);
     }
 
     @Test
