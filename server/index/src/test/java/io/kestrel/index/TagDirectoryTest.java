@@ -9,6 +9,7 @@ import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.OutOfTimeException;
+import io.kestrel.index.api.TagNeed;
 import io.kestrel.index.api.TagOptions;
 import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
@@ -401,6 +402,7 @@ class TagDirectoryTest {
         int fans = 701;
         var done = new AtomicBoolean();
         try (var index = EventIndex.open(folder, IndexOptions.TINY, () -> ALL)) {
+            index.summaries().demand().adopt(List.of(new TagNeed(Name.tag("fan:").bytes, true, 100, 100, 100)));
             var readers = IntStream.range(0, 2)
                     .mapToObj(SplittableRandom::new)
                     .map(own -> CompletableFuture.runAsync(
@@ -411,6 +413,10 @@ class TagDirectoryTest {
                                     int fan = own.nextInt(1, fans);
                                     byte[] tag = ("fan:" + fan).getBytes(UTF_8);
                                     long count = Math.floorDiv(view.head() - fan, fans) + 1;
+                                    assertThat(view.countByType(tag, 0, tag.length, found))
+                                            .isEqualTo(Outcome.FILLED);
+                                    assertThat(found.size() == 0 ? 0 : found.count(0))
+                                            .isEqualTo(count);
                                     assertThat(view.summarize(tag, 0, tag.length, found))
                                             .isEqualTo(Outcome.FILLED);
                                     assertThat(found.size() == 0 ? 0 : found.count(0))
