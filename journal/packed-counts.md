@@ -63,6 +63,10 @@ Each of three `ColdLoop`s had 32 reads under way, beside the pools' 16. A disk n
 The rest is the scrubber's, which does not grow with the rate, and the flushes', at 0.03 a voter. A look-up in memory is now made by the thread that has the append, and is not in the last row.
 A run of 60 s, with memtables scaled down too and the largest merge under way, made 0.06 reads for requests.
 
+At full size on a quiet machine, two runs of `ddaef4db` and two of `dc95e7b1` carried 121,000 appends a second at 0.04 disk reads each, where it had been 1.2. The cold threads took 0.08 of a core, and had taken 0.8 to 1.0.
+Those commits have other changes too. **The target of 50 ms is still missed:** the worst p99 of the later one was 698 and 1,245 ms, and 117 and 184 in the first five seconds. The waits are now for each follower's
+front thread and for cores. After the leader's kill the p99 was 0.9 to 10 s. We guess that is the one front that is left, and have not traced it.
+
 ## The model's memory
 
 With 12 GiB the model's fans lacked about a fifth of their room. By arithmetic a real log needs 8.5 GB of the 9.7 that those leave: the model is harder, since its ids are sparser, and the on-sale's own runs have
