@@ -3,8 +3,6 @@ package io.kestrel.node.commit;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
-import io.kestrel.model.Clause;
-import io.kestrel.model.Query;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.state.LocalState;
@@ -15,11 +13,10 @@ import io.kestrel.node.work.NodeEnvironment;
 import io.kestrel.node.work.Runner;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.CallOrder;
-import io.kestrel.sequencer.flat.Decoded;
-import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.turns.Attempt;
 import io.kestrel.sequencer.turns.ConflictRates;
 import io.kestrel.sequencer.turns.Contest;
+import io.kestrel.sequencer.turns.HotContests;
 import io.kestrel.sequencer.turns.Loss;
 import io.kestrel.sequencer.turns.Sender;
 import io.kestrel.sequencer.turns.Turns;
@@ -30,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
@@ -71,7 +67,7 @@ final class TurnKeeper implements AutoCloseable {
     /** The end of the latest append that won a turn. */
     private long lastWin;
 
-    private volatile Map<Contest, Integer> queues = Map.of();
+    private volatile HotContests hot = HotContests.NONE;
 
     TurnKeeper(int mostHeld, LocalState state, Workers workers) {
         this.env = workers.env();
@@ -89,10 +85,11 @@ final class TurnKeeper implements AutoCloseable {
 
     /** On the leader, before the append is judged. If it is held, {@code next} gets it in its turn, on another thread. */
     boolean holds(PendingAppend pending, Consumer<PendingAppend> next) {
-        Map<Contest, Integer> hot = queues;
-        Contest contest = hot.isEmpty() ? null : hotContest(pending.group, hot.keySet());
+        HotContests now = hot;
+        if (now.waiting().isEmpty()) return false;
+        Contest contest = now.enteredBy(pending.group);
         CallOrder order = pending.caller.order();
-        if (!hot.isEmpty() && order != null && order.predecessorCount() > 0) post(() -> hurryPredecessors(order));
+        if (order != null && order.predecessorCount() > 0) post(() -> hurryPredecessors(order));
         if (contest == null) return false;
         if (!pending.leaveBundle()) return true;
         Attempt attempt = new Attempt(contest, Sender.of(pending.caller.client(), pending.group, 0), () -> {
@@ -130,7 +127,7 @@ final class TurnKeeper implements AutoCloseable {
 
     /** The most contested tags, for operators. */
     List<Map<String, Object>> hottest() {
-        Map<Contest, Integer> waiting = queues;
+        Map<Contest, Integer> waiting = hot.waiting();
         Map<Contest, Double> perSecond;
         synchronized (rates) {
             perSecond = rates.perSecond(env.nanoTime());
@@ -151,18 +148,6 @@ final class TurnKeeper implements AutoCloseable {
                 .toList();
     }
 
-    private static @Nullable Contest hotContest(FlatGroup group, Set<Contest> hot) {
-        for (Clause clause : Decoded.clauses(group, 0)) {
-            if (clause.tolerate() > 0) continue;
-            if (clause.query().matchesEverything() && hot.contains(Contest.EVERYTHING)) return Contest.EVERYTHING;
-            for (Query.Item item : clause.query().items()) {
-                Contest contest = Contest.over(item);
-                if (hot.contains(contest)) return contest;
-            }
-        }
-        return null;
-    }
-
     private void whenIndexed(long position, PendingAppend pending, Runnable task) {
         indexed.reach(position, pending.giveUpNanos()).whenComplete((_, _) -> post(task));
     }
@@ -176,10 +161,10 @@ final class TurnKeeper implements AutoCloseable {
         int taken = 0;
         for (; taken < MOST_AT_ONCE && inbox.poll() instanceof Runnable task; taken++) task.run();
         long nowNanos = env.nanoTime();
-        if (turns.hot().size() != queues.size() || (!queues.isEmpty() && nowNanos - tickedNanos >= TICK_NANOS))
-            tick(nowNanos);
+        if (turns.hot().size() != hot.waiting().size()
+                || (!hot.waiting().isEmpty() && nowNanos - tickedNanos >= TICK_NANOS)) tick(nowNanos);
         if (taken == MOST_AT_ONCE) return Loop.AGAIN;
-        return queues.isEmpty() ? Loop.UNTIL_SIGNALLED : TICK_NANOS;
+        return hot.waiting().isEmpty() ? Loop.UNTIL_SIGNALLED : TICK_NANOS;
     }
 
     private void onAnswered(PendingAppend pending, AppendResult answer) {
@@ -226,7 +211,7 @@ final class TurnKeeper implements AutoCloseable {
     private void tick(long nowNanos) {
         tickedNanos = nowNanos;
         turns.tick(nowNanos);
-        queues = turns.queues();
+        hot = new HotContests(turns.queues());
     }
 
     /** The answer must show the latest win, or the turn that it gives would be lost to that. */

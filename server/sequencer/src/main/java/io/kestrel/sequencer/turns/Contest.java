@@ -14,7 +14,7 @@ import java.util.StringJoiner;
 public record Contest(long id, String name, boolean isOverTags) implements Comparable<Contest> {
     public static final Contest EVERYTHING = over(new Query.Item(List.of(), List.of()));
 
-    private static final int LONGEST_NAME = 256;
+    static final int LONGEST_NAME = 256;
 
     public static Contest over(Query.Item item) {
         List<String> tags = sorted(item.tags());
