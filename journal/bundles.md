@@ -64,3 +64,4 @@ the batch's hash, which the proposer now computes, and 10% the window's checksum
 
 - **The witness got whole appends.** On a narrow link the leader's questions held up its entries, and it lost its term. Polls had always left the data out.
 - **Only the leader had a window.** The first measurement of the aged log showed that a full disk ends in the same collapse: every look-up is given up, and made again elsewhere.
+- **A slow witness was tried again by letting its score fade.** With little traffic every other append would then have waited for the voter in another region. Now it is asked beside the best.

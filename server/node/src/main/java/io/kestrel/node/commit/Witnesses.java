@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,15 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The other voters, as a front asks one of them to be the witness of some appends. It asks the one that is likely to answer first,
- * and so the one whose disk and cores have room. It asks once: the leader sees to whatever has no note.
+ * and so the one whose disk and cores have room. Now and then it asks the others as well, to learn their speed at no
+ * cost in time. It asks once: the leader sees to whatever has no note.
  */
 final class Witnesses {
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -44,8 +48,8 @@ final class Witnesses {
     /** What a call counts as that has failed, or has brought no note. */
     private static final long FAILED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The wait of a voter that is not asked is halved this often, so that it is tried again in the end. */
-    private static final long HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** A voter that has not answered for this long is asked beside the best. */
+    private static final long FORGOTTEN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The leader has the most to do, so it is asked only when the followers are this many times as slow. */
     private static final int LEADER_FACTOR = 3;
@@ -62,10 +66,17 @@ final class Witnesses {
         long waitNanos;
         long answeredNanos;
 
+        Voter(long nowNanos) {
+            answeredNanos = nowNanos - FORGOTTEN_NANOS;
+        }
+
+        boolean isForgotten(long nowNanos) {
+            return nowNanos - answeredNanos >= FORGOTTEN_NANOS;
+        }
+
         /** A voter that has stopped answering soon shows it by the age of its oldest call. */
         long likelyWaitNanos(long nowNanos) {
-            long nanos = waitNanos >> Math.clamp((nowNanos - answeredNanos) / HALF_LIFE_NANOS, 0, Long.SIZE - 1);
-            if (openSince.peek() instanceof Long oldest) nanos = Math.max(nanos, nowNanos - oldest);
+            long nanos = Math.max(waitNanos, openSince.peek() instanceof Long oldest ? nowNanos - oldest : 0);
             return (nanos + 1) * (openSince.size() + 1);
         }
     }
@@ -92,7 +103,8 @@ final class Witnesses {
     CompletableFuture<List<@Nullable Note>> ask(List<PendingAppend> appends, ChainHead head) {
         int count = appends.size();
         long askedNanos = deadlines.env().nanoTime();
-        if (!(choose(askedNanos) instanceof Member witness)) return CompletableFuture.completedFuture(Note.none(count));
+        List<Member> chosen = choose(askedNanos);
+        if (chosen.isEmpty()) return CompletableFuture.completedFuture(Note.none(count));
 
         long patienceNanos = Math.clamp(PATIENCE_FACTOR * usualNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
         for (PendingAppend pending : appends) {
@@ -101,15 +113,19 @@ final class Witnesses {
                     Math.min(patienceNanos, Math.max(LEAST_PATIENCE_NANOS, (pending.giveUpNanos() - askedNanos) / 2));
         }
         var notes = new CompletableFuture<List<@Nullable Note>>();
-        var _ = network.call(witness.peerAddress(), PeerServices.WITNESS, question(appends, head), CALL_TIMEOUT)
-                .thenApply(reply -> notesIn(reply, count))
-                .whenComplete((heard, failure) -> {
-                    onAnswer(
-                            witness,
-                            askedNanos,
-                            failure == null && heard.stream().anyMatch(Objects::nonNull));
-                    notes.complete(failure == null ? heard : Note.none(count));
-                });
+        byte[] question = question(appends, head);
+        var open = new AtomicInteger(chosen.size());
+        var isFirst = new AtomicBoolean(true);
+        for (Member witness : chosen) {
+            var _ = network.call(witness.peerAddress(), PeerServices.WITNESS, question, CALL_TIMEOUT)
+                    .thenApply(reply -> notesIn(reply, count))
+                    .whenComplete((heard, failure) -> {
+                        boolean hasNotes = failure == null && heard.stream().anyMatch(Objects::nonNull);
+                        onAnswer(witness, askedNanos, hasNotes, hasNotes && isFirst.getAndSet(false));
+                        if (hasNotes) notes.complete(heard);
+                        else if (open.decrementAndGet() == 0) notes.complete(Note.none(count));
+                    });
+        }
 
         long untilNanos = askedNanos + patienceNanos;
         // The call may last much longer, and must not keep the appends in memory. A future that is done has let go of
@@ -121,15 +137,17 @@ final class Witnesses {
         return notes;
     }
 
-    private @Nullable Member choose(long nowNanos) {
+    private List<Member> choose(long nowNanos) {
         List<Member> members = consensus.members();
         String leader = consensus.upstream() instanceof Member upstream ? upstream.id() : "";
         synchronized (voters) {
+            List<Member> chosen = new ArrayList<>(1);
             Member best = null;
             long leastNanos = Long.MAX_VALUE;
             for (Member member : members) {
                 if (isThisNode(member) || PreviousPeers.isOne(network, member)) continue;
-                Voter voter = voterOf(member);
+                Voter voter = voterOf(member, nowNanos);
+                if (voter.isForgotten(nowNanos) && voter.openSince.isEmpty()) chosen.add(member);
                 if (voter.openSince.peek() instanceof Long oldest && nowNanos - oldest > MOST_PATIENCE_NANOS) continue;
                 long nanos = voter.likelyWaitNanos(nowNanos);
                 if (member.id().equals(leader)) nanos = LEADER_FACTOR * Math.max(nanos, usualNanos);
@@ -137,8 +155,9 @@ final class Witnesses {
                 best = member;
                 leastNanos = nanos;
             }
-            if (best != null) voterOf(best).openSince.add(nowNanos);
-            return best;
+            if (best != null && !chosen.contains(best)) chosen.add(best);
+            for (Member member : chosen) voterOf(member, nowNanos).openSince.add(nowNanos);
+            return chosen;
         }
     }
 
@@ -146,22 +165,22 @@ final class Witnesses {
         return member.id().equals(network.self().id());
     }
 
-    private void onAnswer(Member witness, long askedNanos, boolean hasNotes) {
+    private void onAnswer(Member witness, long askedNanos, boolean hasNotes, boolean isFirst) {
         long nowNanos = deadlines.env().nanoTime();
         synchronized (voters) {
-            Voter voter = voterOf(witness);
+            Voter voter = voterOf(witness, nowNanos);
             voter.openSince.remove(askedNanos);
             long tookNanos = nowNanos - askedNanos;
-            boolean wasIdle = nowNanos - voter.answeredNanos > HALF_LIFE_NANOS;
+
             if (!hasNotes) voter.waitNanos = FAILED_NANOS;
-            else voter.waitNanos += (tookNanos - voter.waitNanos) / (wasIdle ? 1 : SMOOTHING);
+            else voter.waitNanos += (tookNanos - voter.waitNanos) / (voter.isForgotten(nowNanos) ? 1 : SMOOTHING);
             voter.answeredNanos = nowNanos;
-            if (hasNotes) usualNanos += (Math.min(tookNanos, MOST_PATIENCE_NANOS) - usualNanos) / SMOOTHING;
+            if (isFirst) usualNanos += (Math.min(tookNanos, MOST_PATIENCE_NANOS) - usualNanos) / SMOOTHING;
         }
     }
 
-    private Voter voterOf(Member member) {
-        return voters.computeIfAbsent(member.id(), _ -> new Voter());
+    private Voter voterOf(Member member, long nowNanos) {
+        return voters.computeIfAbsent(member.id(), _ -> new Voter(nowNanos));
     }
 
     private static byte[] question(List<PendingAppend> appends, ChainHead head) {
