@@ -37,12 +37,18 @@ decides nothing, and is true only of the builds that it names.
 | [declined-follow-ups](declined-follow-ups.md) | Declined follow-ups | Holds |
 | [elapsed-time](elapsed-time.md) | Delays count measured time only | Holds |
 | [stage-times](stage-times.md) | The time of each stage is in the product | Holds |
+| [bundles](bundles.md) | The append path, rebuilt around bundles, with witnesses and a window for each front | Holds |
+| [background-work](background-work.md) | Flushes and merges give way | Holds |
+| [replicate-stage](replicate-stage.md) | Where the time between a proposal and its commit goes | Holds |
+| [cost-of-an-append](cost-of-an-append.md) | Why an append still costs what it does | Record of runs |
 
 ## Reads
 
 | Entry | Subject | Status |
 |---|---|---|
 | [subscriptions](subscriptions.md) | One pass over each batch serves all live subscriptions | Holds |
+| [reads-by-time](reads-by-time.md) | A range of times is a search for two positions | Holds |
+| [balances-by-prefix](balances-by-prefix.md) | The present state in one call | Holds |
 | [costly-queries](costly-queries.md) | A long scan keeps its thread, and shares a few cores | Holds |
 | [page-cache-reads](page-cache-reads.md) | How an event loop reads the log without waiting for the disk | Holds |
 | [read-replicas](read-replicas.md) | A tree that arranges itself | Holds. Its runs are from when a follower fed four replicas. |
@@ -52,6 +58,7 @@ decides nothing, and is true only of the builds that it names.
 | Entry | Subject | Status |
 |---|---|---|
 | [small-replicas](small-replicas.md) | Keeping only the recent log, and verifying what is fetched | Holds |
+| [packed-counts](packed-counts.md) | The counts that limits ask for stay in memory, packed | Holds |
 | [cold-look-ups](cold-look-ups.md) | Reading cold tags in batches | Holds |
 | [log-format](log-format.md) | One set of files as both Raft log and event store | Holds. [compression](compression.md) adds a second form of segment. |
 | [format-4](format-4.md) | What entry format 4 holds, and what it is yet to | Holds |
@@ -104,6 +111,7 @@ decides nothing, and is true only of the builds that it names.
 | [no-witness-of-a-rollback](no-witness-of-a-rollback.md) | A rollback that leaves no witness | Holds |
 | [one-previous-release](one-previous-release.md) | Only one release beside this one | Holds |
 | [stating-what-may-be-lost](stating-what-may-be-lost.md) | A restore, a promotion or an import states what it may lose | Holds |
+| [spares](spares.md) | A read replica becomes a voter with the log and index that it has | Holds |
 
 ## Clients and operators
 

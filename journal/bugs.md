@@ -33,6 +33,9 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A resumed import skipped a retry's record, so a release was appended twice](bugs/resumed-import-skips-a-retry.md)
 - [A change of a rule was called doubtful, though it was never sent](bugs/rule-change-in-doubt-though-never-sent.md)
 - [A rule's check missed the effect of follow-ups that fired during it](bugs/rule-check-misses-what-fires-meanwhile.md)
+- [The shop misled its buyers about holds and outages](bugs/FIX25-the-shop-misled.md)
+- [An archive could be restored again, after its successor had sold](bugs/an-archive-was-restored-twice.md)
+- [One seed in 32 made a benchmark's past look like a fork](bugs/a-seed-looked-like-a-fork.md)
 
 ## From `d09e3105` to `e82adefd`
 
