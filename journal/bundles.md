@@ -13,7 +13,7 @@ where findings went stale and bundles were taken apart: each append grew dearer,
 |---|---|
 | `Front` | Every node has one, the leader too. It takes a bundle from its `FrontQueue` while its `BundleWindow` has room, and looks it up as of one head. |
 | `FrontQueue` | The excess waits here, unresolved, with clients in rotation. `LoadShedder` judges the waits, as it does in the pools. |
-| The disk's window | A front has about 1,200 cold appends under way. Further ones wait in a queue of their own, so that a busy disk is not given up on and read for twice. |
+| The disk's window | A front has about 1,500 cold appends under way. Further ones wait in a queue of their own, so that a busy disk is not given up on and read for twice. |
 | `BundleLookUp` | The one look-up of a front, a witness and the leader: from memory, then cold pages in batches, then the pool, for 250 ms in all. |
 | `Witnesses` | A front asks one other voter about the appends for which it needs its disk, while it reads. The leader's own front asks about all. |
 | `SecondIndex` | The leader takes the front's counts without a look-up if a witness's note agrees. Otherwise its own index is the second. |
@@ -32,7 +32,7 @@ rules, sums, groups, follow-ups, receipts and ordered appends, and no check exis
 | What does a note say? | The counts; or their digest | The digest that polls use. It covers the rules, so it tells a wrong index from a rule that has just changed. It also covers which event breaks a clause, which a review found resting on one index. A checksum of the append's keys, names and numbers ties it to that append and position. |
 | Which witness? | A fixed neighbour; the one that answers first | The least product of its recent wait and its open calls. The leader counts as three times as slow. One that is late is not waited for, and soon not asked. |
 | A serial step of its own for plain appends, as the prototype had | | No. It saved 0.6 µs, and was a second judge. |
-| Where does a front resolve? | On each event loop, as before; on its own thread | Its own, with two helpers from the pool when bundles are full. On the loops, the excess would be resolved before it waits. |
+| Where does a front resolve? | On each event loop, as before; on its own thread | Its own for a few appends, and the pool for 32 or more. On the loops, the excess would be resolved before it waits. |
 | When does a bundle leave the window? | At its last answer; at the first reply | The first reply, which the leader sends even if it is empty once all that are left wait for something else. Otherwise held conflicts would fill the window. |
 | A new encoding of bundles | | No. A bundle with notes wraps the old one in a protobuf message, so `e82adefd` needs no adapter. It is asked for no notes, sent none, and given no window. |
 
@@ -65,3 +65,5 @@ the batch's hash, which the proposer now computes, and 10% the window's checksum
 - **The witness got whole appends.** On a narrow link the leader's questions held up its entries, and it lost its term. Polls had always left the data out.
 - **Only the leader had a window.** The first measurement of the aged log showed that a full disk ends in the same collapse: every look-up is given up, and made again elsewhere.
 - **A slow witness was tried again by letting its score fade.** With little traffic every other append would then have waited for the voter in another region. Now it is asked beside the best.
+- **A front sent one call of 64 KiB for each bundle that it resolved,** which could be three times that. At the full rate on the aged log, resolved appends waited 100 ms to leave, outside every
+  window. Its one thread was also 89% busy, at 10 µs an append where a short log takes 3. Now the pool resolves a busy front's bundles, and whoever resolves one sends all of it.

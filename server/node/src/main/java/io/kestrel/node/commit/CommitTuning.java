@@ -10,8 +10,8 @@ import java.time.Duration;
  */
 public record CommitTuning(
         WindowSize window, int batchBytes, int batchesInFlight, Duration batchInterval, int mostHeldConflicts) {
-    /** About 6,000 usual appends: 50 ms of a front's half of the highest rate. */
-    private static final long LARGEST_FRONT_WINDOW_BYTES = 8 << 20;
+    /** About 6,000 of the on-sale's appends: 50 ms of a front's half of 250,000 a second. */
+    private static final long LARGEST_FRONT_WINDOW_BYTES = 16 << 20;
 
     /** The weight of the appends that one front may have under way. Two fronts' are about a third of what the window keeps. */
     long frontWindowBytes() {

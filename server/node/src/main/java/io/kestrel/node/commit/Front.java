@@ -32,6 +32,9 @@ final class Front implements AutoCloseable {
     /** After a bundle of this many appends the next one gathers for twice as long. */
     private static final int BUSY_APPENDS = 24;
 
+    /** The pool resolves and sends a bundle of this many. On a long log that takes 10 µs an append, too much for one thread. */
+    private static final int HANDED_OVER_APPENDS = 32;
+
     /** A disk that takes this long over one window of reads is sick, and not just busy. */
     private static final long SICK_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -53,8 +56,8 @@ final class Front implements AutoCloseable {
     private final long intervalNanos;
     private final Runner loop;
 
-    /** For bundles that the pool resolves, while this front's thread has more. */
-    private final Semaphore helpers = new Semaphore(2);
+    /** For bundles that the pool has. */
+    private final Semaphore helpers = new Semaphore(6);
 
     private volatile long sickUntilNanos;
 
@@ -103,10 +106,12 @@ final class Front implements AutoCloseable {
         List<PendingAppend> bundle = waiting.take(window.hasRoom() ? bundleBytes : 0, beganNanos);
         boolean isFull = bundle.size() >= FrontQueue.MOST_APPENDS || PendingAppend.weightOf(bundle) >= bundleBytes;
         boolean mayRead = diskWindow.hasRoom() && waitingForDisk.isEmpty();
-        if (isFull && helpers.tryAcquire()) workers.checks().execute(() -> help(bundle, mayRead));
+        if (bundle.size() >= HANDED_OVER_APPENDS && helpers.tryAcquire())
+            workers.checks().execute(() -> help(bundle, mayRead));
         else resolve(bundle, mayRead);
 
-        if (uplink.ship() || isFull) return Loop.AGAIN;
+        uplink.ship();
+        if (isFull) return Loop.AGAIN;
         long restNanos = intervalNanos * (bundle.size() >= BUSY_APPENDS ? 2 : 1);
         return Math.max(Loop.AGAIN, restNanos - (workers.env().nanoTime() - beganNanos));
     }
@@ -114,6 +119,7 @@ final class Front implements AutoCloseable {
     private void help(List<PendingAppend> bundle, boolean mayRead) {
         try {
             resolve(bundle, mayRead);
+            uplink.ship();
         } finally {
             helpers.release();
         }

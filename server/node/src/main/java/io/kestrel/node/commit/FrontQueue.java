@@ -20,8 +20,11 @@ final class FrontQueue {
     /** An HTTP connection carries one append at a time, and a gRPC connection all of an application server's. */
     private static final int APPENDS_OF_A_CLIENT = 4;
 
-    /** Under a millisecond of look-ups. */
-    static final int MOST_APPENDS = 256;
+    /** About a millisecond of look-ups. */
+    static final int MOST_APPENDS = 128;
+
+    /** So many may arrive at once and still be served in their order. */
+    private static final int MOST_UNSORTED = 4 * MOST_APPENDS;
 
     private record Waiting(PendingAppend pending, long stamp) {}
 
@@ -54,7 +57,8 @@ final class FrontQueue {
         long stamp = arrived == 0 ? 0 : shedder.onArrival(nowNanos);
         long bytes = 0;
 
-        boolean areFew = byClient.isEmpty() && arrived <= MOST_APPENDS;
+        boolean areFew = byClient.isEmpty() && arrived <= MOST_UNSORTED;
+        if (areFew && roomBytes > 0) arrived = Math.min(arrived, MOST_APPENDS);
         for (; arrived > 0 && arrivals.poll() instanceof PendingAppend next; arrived--) {
             if (!areFew || bytes >= roomBytes) {
                 enqueue(new Waiting(next, stamp), nowNanos);

@@ -21,6 +21,7 @@ import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -115,16 +116,26 @@ final class Uplink implements Destination {
         return ready.isEmpty();
     }
 
-    /** Sends one bundle of what is ready, and returns whether that was full. For the front's thread alone. */
-    boolean ship() {
-        if (ready.isEmpty()) return false;
+    /** Sends all that is ready. Any thread may. */
+    void ship() {
+        Queue<PendingAppend> taken = takeReady();
+        if (taken.isEmpty()) return;
         long term = consensus.term();
-        Member upstream = consensus.upstream();
-        if (upstream == null || consensus.role() == NodeStatus.Role.LEADER) {
-            for (int left = ready.size(); left > 0; left--) ready.remove().giveUp(Unavailable.noLeader());
-            return false;
+        if (consensus.upstream() instanceof Member upstream && consensus.role() != NodeStatus.Role.LEADER) {
+            while (!taken.isEmpty()) shipOne(taken, upstream, term);
+        } else {
+            taken.forEach(pending -> pending.giveUp(Unavailable.noLeader()));
         }
+    }
 
+    private synchronized Queue<PendingAppend> takeReady() {
+        int count = ready.size();
+        Queue<PendingAppend> taken = new ArrayDeque<>(count);
+        while (taken.size() < count && ready.poll() instanceof PendingAppend next) taken.add(next);
+        return taken;
+    }
+
+    private void shipOne(Queue<PendingAppend> from, Member upstream, long term) {
         long nowNanos = deadlines.env().nanoTime();
         boolean isCurrent = !PreviousPeers.mayBeOne(network, upstream);
         List<PendingAppend> appends = new ArrayList<>();
@@ -132,12 +143,11 @@ final class Uplink implements Destination {
         List<@Nullable Note> notes = new ArrayList<>();
         int bytes = 0;
         long windowBytes = 0;
-        while (bytes < BUNDLE_BYTES && ready.peek() instanceof PendingAppend next) {
-            if (appends.size() == Bundle.MOST_REQUESTS || (bytes > 0 && next.group.length() > BUNDLE_BYTES)) {
-                bytes = BUNDLE_BYTES;
-                break;
-            }
-            var resolved = ready.remove().state() instanceof AppendState.Resolved found ? found : null;
+        while (bytes < BUNDLE_BYTES
+                && appends.size() < Bundle.MOST_REQUESTS
+                && from.peek() instanceof PendingAppend next) {
+            if (bytes > 0 && next.group.length() > BUNDLE_BYTES) break;
+            var resolved = from.remove().state() instanceof AppendState.Resolved found ? found : null;
             if (!next.moveTo(new AppendState.Shipped())) continue;
             next.timeAs(Stage.UPSTREAM);
             appends.add(next);
@@ -154,7 +164,6 @@ final class Uplink implements Destination {
             shipment.send(new WitnessedBundle(bundle, notes));
             deadlines.watch(shipment);
         }
-        return bytes >= BUNDLE_BYTES;
     }
 
     private Forwarded toForward(PendingAppend pending, Forwarded.@Nullable Resolved findings, long nowNanos) {
