@@ -25,6 +25,11 @@ final class FairQueue {
             this.number = number;
         }
 
+        /** Its number does not tell: some tasks of the rank whose turn it is may still wait. */
+        boolean isServed() {
+            return tasks.isEmpty();
+        }
+
         Rank next() {
             if (next == null) next = new Rank(number + 1);
             return next;
@@ -67,7 +72,7 @@ final class FairQueue {
         task.addTagsTo(tags);
         for (String tag : tags) {
             Rank last = lastRankOfTag.get(tag);
-            if (last != null && last.number >= served.number) return false;
+            if (last != null && !last.isServed()) return false;
         }
         return true;
     }
@@ -87,7 +92,7 @@ final class FairQueue {
         // Each walk is paid for by as many new tags, however long the backlog lasts.
         if (lastRankOfTag.isEmpty() || (size > 0 && lastRankOfTag.size() < 2 * tagsKept)) return;
         if (size == 0) lastRankOfTag = new HashMap<>();
-        else lastRankOfTag.values().removeIf(rank -> rank.number <= served.number);
+        else lastRankOfTag.values().removeIf(Rank::isServed);
         tagsKept = lastRankOfTag.size();
     }
 }

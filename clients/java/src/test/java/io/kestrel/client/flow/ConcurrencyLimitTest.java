@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.AppendResult.Unknown;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +76,46 @@ class ConcurrencyLimitTest {
         offer(500);
 
         assertThat(sent).hasSize(2 * ConcurrencyLimit.INITIAL);
+    }
+
+    @Test
+    void whoeverPassesACrowdStaysBehindEarlierCallsOnItsOwnTag() {
+        offer(ConcurrencyLimit.INITIAL + 1);
+        Task hold = new Plain(TIMEOUT.toNanos(), "seat:A1");
+        limit.offer(hold);
+        for (int i = 0; i < 800; i++) limit.offer(new Plain(TIMEOUT.toNanos(), "promo:VIP"));
+        answerOne();
+        assertThat(sent).as("a review has come just before its turn").doesNotContain(hold);
+
+        Task payment = new Plain(TIMEOUT.toNanos(), "seat:A1");
+        limit.offer(payment);
+
+        assertThat(sent).doesNotContain(payment);
+    }
+
+    @Test
+    void callsThatShareATagStartInTheirOrderWhateverTheMix() {
+        var random = new Random(1);
+        Map<String, Queue<Task>> unstarted = new HashMap<>();
+        for (int step = 0; step < 20_000; step++) {
+            int before = sent.size();
+            if (step % 100 == 99) {
+                limit.onAnswer(true, (random.nextBoolean() ? 1 : 500) * MILLI);
+                pass(100);
+            } else if (sent.isEmpty() || random.nextInt(step % 2000 < 500 ? 4 : 1) > 0 || random.nextInt(5) < 2) {
+                String tag = random.nextInt(3) == 0 ? "promo:VIP" : "seat:" + random.nextInt(40);
+                Task task = new Plain(Long.MAX_VALUE / 4, tag);
+                unstarted.computeIfAbsent(tag, unseen -> new ArrayDeque<>()).add(task);
+                limit.offer(task);
+            } else {
+                sent.remove(random.nextInt(before--)).end();
+            }
+            for (Task started : sent.subList(before, sent.size())) {
+                Queue<Task> line = unstarted.get(((Plain) started).tags.get(0));
+                line.removeIf(Task::isDone);
+                assertThat(started).isSameAs(line.remove());
+            }
+        }
     }
 
     @Test
