@@ -70,12 +70,16 @@ front thread and for cores. After the leader's kill the p99 was 0.9 to 10 s. We 
 ## The model's memory
 
 With 12 GiB the model's fans lacked about a fifth of their room. By arithmetic a real log needs 8.5 GB of the 9.7 that those leave: the model is harder, since its ids are sparser, and the on-sale's own runs have
-their real size. That left no slack, so the advised heap went from 24 to 31 GiB, on the same machine of 64 or 96 GiB. **The model follows, so it has 16.9 GiB where it had 12.** A build with its own `AgedNode` gets its own sizes.
+their real size. That leaves little slack.
+
+**A wrong step, taken back.** For an hour the advised heap was 31 GiB, and the model followed it, with 16.9 GiB where it had 12. [An independent check](check-of-speed.md) found that this lightened the scenario: the memory
+was raised because the model lacked it, and it alone halved the reads. It also left 1.5 GiB of the advised machine's 96 for the system and its page cache. The model has 12 GiB again.
+Aged figures of builds from `35cfbad1` up to that step back are with 16.9, and are no comparison with an earlier build.
 
 The model gets two more things that a real log would not:
 
 - **It packs 60 times sooner.** A real node needs about ten minutes, once it has learned and after each start.
-- **Its ids have 12 hex digits, and its fans about thirty different counts.** With UUIDs, about half of 1.5 billion fans would fit that heap. The others cost a read each, as before.
+- **Its ids have 12 hex digits, and its fans about thirty different counts.** With UUIDs, about a third of 1.5 billion fans would fit the advised heap. The others cost a read each, as before.
 
 ## Not done: sparing a fan's read when the code is used up
 

@@ -2,7 +2,6 @@ package io.kestrel.lab.bench.aged;
 
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.segment.LogOptions;
-import io.kestrel.node.config.NodeSize;
 
 /**
  * The sizes of a store that stands for one of 30 billion events. Whatever grows with the log is smaller by one ratio, and so
@@ -27,9 +26,7 @@ record AgedModel(long events) {
     private static final long REAL_CACHE_BYTES = 12L << 30;
 
     private static final long REAL_KEY_FILTER_BYTES = 36L << 30;
-    /** Of the heap that it advises. */
-    private static final long REAL_TAG_DIRECTORY_BYTES =
-            NodeSize.of(31L << 30, 16).index().tagDirectoryBytes();
+    private static final long REAL_TAG_DIRECTORY_BYTES = 12L << 30;
     /** What it adds for {@code --keep-tags fan:}. */
     private static final long REAL_KEPT_FANS_BYTES = 64L << 30;
 
