@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** Sets, changes and removes the rules. It sends a change until it is acknowledged, and now and then once more, much later. */
 final class Admin {
     private static final int REQUEST_BYTES = 2048;
+    private static final int SLACK_RULES = 25;
 
     private final World world;
     private final Doors doors;
@@ -38,6 +39,15 @@ final class Admin {
                 : Rule.onPrefix("cards", "card:", world.dice.among(100, 300), "Loaded")
                         .less("Spent")
                         .summing();
+        change(rule);
+    }
+
+    /** With enough of these, a seat has too many balances to go the quick way. */
+    void changeASlackRule() {
+        change(Rule.onPrefix("slack-" + world.dice.below(SLACK_RULES), "seat:", 1_000_000, "Held"));
+    }
+
+    private void change(Rule rule) {
         if (!beingChanged.add(rule.name())) return;
         var change = new RuleChange(
                 rule.name(), world.dice.oneIn(5) ? null : rule, "change-" + ++changes, world.dice.oneIn(3));

@@ -25,6 +25,7 @@ final class Faults {
         /** The serial step stops in the middle of a round, and its epoch ends meanwhile. */
         STALLED_ROUND,
         SLOW_READS,
+        BUSY_DISK,
         WRONG_INDEX;
 
         String counted() {
@@ -102,6 +103,7 @@ final class Faults {
                         nanos / 4,
                         () -> strike(world.dice.oneIn(3) ? Kind.HAND_OVER : Kind.FAILED_HAND_OVER));
             case SLOW_READS -> node.indexer.disk().slowDown(nanos);
+            case BUSY_DISK -> node.indexer.disk().readOneAtATime(world.dice.millis(1, 500), nanos);
             case WRONG_INDEX -> {
                 // Two wrong indexes could agree.
                 Machine only = Objects.requireNonNullElse(liar, victim);

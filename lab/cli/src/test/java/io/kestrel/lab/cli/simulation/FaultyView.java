@@ -29,6 +29,9 @@ record FaultyView(IndexView real, Disk disk, boolean mayRead) implements Invocat
         private final SeededProcess process;
         private final Set<String> loaded = new HashSet<>();
         private long slowUntil;
+        private long busyUntil;
+        private long nanosARead;
+        private long freeAt;
         private boolean isClosed;
 
         Disk(World world, Machine machine, SeededProcess process) {
@@ -43,6 +46,12 @@ record FaultyView(IndexView real, Disk disk, boolean mayRead) implements Invocat
             loaded.clear();
         }
 
+        void readOneAtATime(long eachNanos, long forNanos) {
+            nanosARead = eachNanos;
+            busyUntil = world.time.now() + forNanos;
+            loaded.clear();
+        }
+
         void close() {
             isClosed = true;
         }
@@ -53,6 +62,10 @@ record FaultyView(IndexView real, Disk disk, boolean mayRead) implements Invocat
         }
 
         private long readNanos() {
+            if (world.time.now() < busyUntil) {
+                freeAt = Math.min(Math.max(freeAt, world.time.now()) + nanosARead, busyUntil);
+                return freeAt - world.time.now();
+            }
             return world.time.now() < slowUntil ? world.dice.millis(2, 400) : world.dice.micros(80, 1000);
         }
 

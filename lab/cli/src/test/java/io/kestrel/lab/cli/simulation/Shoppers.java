@@ -23,6 +23,7 @@ final class Shoppers {
 
     enum Errand {
         RULE_CHANGE,
+        MANY_RULES,
         GROUP,
         FOLLOW_UP,
         ABANDON,
@@ -118,6 +119,7 @@ final class Shoppers {
         }
         switch (dice.pick(world.plan.rarerErrands())) {
             case RULE_CHANGE -> admin.changeARule();
+            case MANY_RULES -> admin.changeASlackRule();
             case GROUP -> order(group()).send();
             case FOLLOW_UP -> holdWithAFollowUp();
             case ABANDON -> sendAndAbandon();
@@ -159,7 +161,7 @@ final class Shoppers {
             case 0 ->
                 append(event("Held", seat), event("Scanned").withData("x".repeat(dice.among(20_000, 70_000, 300_000))));
             case 1 ->
-                append(IntStream.range(0, dice.among(10, 100))
+                append(IntStream.range(0, dice.among(10, 100, 300))
                         .mapToObj(i -> event("Held", i == 0 ? seat : "seat:" + made + "-" + i))
                         .toArray(Event[]::new));
             case 2 ->
