@@ -32,3 +32,15 @@ holds. It leaves if that is not answered while the leader answers pings. It cann
 Only the first row is a fair comparison. Three cores are too few for three nodes, and in the last three rows the new build also shared them with compilers. Two more runs of
 the new build on 8 cores met a load average of up to 200. One refused 11,176 calls as overload, and the other refused about as many and did not finish. **The gaps of a polite
 stop may be longer than before,** and need a run on a quiet machine.
+
+## Sparing the leader of three
+
+Since the second index, an append at the leader costs it a front's work and a further round trip. A prototype that spared it saved 16 of 151 µs an append, and took the
+leader from 48 to 30.
+
+| When | Clients |
+|---|---|
+| Two followers serve | Keep off the leader |
+| One follower is lost | That one's go to the leader or the other follower, at random. By the costs above, the two are equally busy if the leader has a fifth of all clients, and this gives it a quarter. |
+| The leader is lost | None loses its connection. The new leader keeps its half until the old one is back. |
+| The leader of three is alone in the client's zone | Stay with it. Zones may be regions, and a follower would add a round trip between them. |
