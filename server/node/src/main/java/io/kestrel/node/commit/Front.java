@@ -227,5 +227,7 @@ final class Front implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        waiting.refuseAll();
+        waitingForDisk.refuseAll();
     }
 }

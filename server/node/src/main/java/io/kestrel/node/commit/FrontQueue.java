@@ -82,6 +82,15 @@ final class FrontQueue {
         return bundle;
     }
 
+    /** The memory account may outlive this queue. */
+    void refuseAll() {
+        while (arrivals.poll() instanceof PendingAppend next) next.giveUp(Unavailable.stopping());
+        for (ArrayDeque<Waiting> queue : byClient.values()) {
+            while (!queue.isEmpty()) remove(queue).giveUp(Unavailable.stopping());
+        }
+        byClient.clear();
+    }
+
     private void enqueue(Waiting next, long nowNanos) {
         ArrayDeque<Waiting> queue = byClient.computeIfAbsent(next.pending.caller.client(), _ -> new ArrayDeque<>(4));
         dropOverdue(queue, nowNanos);

@@ -3,11 +3,14 @@ package io.kestrel.node.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.model.Group;
+import io.kestrel.node.admission.Charge;
+import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class FrontQueueTest {
@@ -81,6 +84,22 @@ class FrontQueueTest {
         assertThat(List.of(queued, arrived))
                 .allMatch(late ->
                         late.answer.join().equals(List.of(Unavailable.timedOut().asRefusal())));
+    }
+
+    @Test
+    void whatWaitsStaysChargedUntilItLeaves() {
+        var memory = new MemoryAccount(1 << 20, 0);
+        Charge charge = Objects.requireNonNull(memory.newGroup(false).newShare().tryCharge(1000));
+        PendingAppend pending = add(1, 0);
+        pending.caller = pending.caller.holding(charge);
+        waiting.take(0, 0);
+
+        pending.giveUp(Unavailable.timedOut());
+        charge.release();
+        assertThat(memory.usedBytes()).isEqualTo(1000);
+
+        waiting.refuseAll();
+        assertThat(memory.usedBytes()).isZero();
     }
 
     private PendingAppend add(long client, long nowNanos) {
