@@ -97,6 +97,21 @@ def test_a_client_keeps_its_home_through_an_election_but_passes_over_the_old_lea
         assert client.home() == home
 
 
+def test_a_client_keeps_its_first_choice_while_the_other_two_take_turns_to_lead() -> None:
+    client = Played()
+    (passed_over,) = set(client.voters) - {client.home(), client.leader}
+    client.elect(passed_over)
+    Played.now += 6
+    home = client.home()
+    (other,) = set(client.voters) - {home, passed_over}
+    for leader in [other, passed_over] * 2:
+        client.elect(leader)
+        client.refusals = 1
+        assert client.home() == home
+        Played.now += 6
+        assert client.home() == home
+
+
 def test_a_client_leaves_a_home_that_has_become_the_leader() -> None:
     client = Played()
     client.elect(client.home())

@@ -59,6 +59,18 @@ test("a client keeps its home although calls fail in an election", () => {
   });
 });
 
+test("a client keeps its first choice while the other two take turns to lead", () => {
+  const nodes = voters(3);
+  const own = nodes.reduce((a, b) => (a.lot < b.lot ? a : b));
+  const others = nodes.filter((node) => node !== own);
+  [...others, ...others].forEach((leader, n) => {
+    own.noteFailure();
+    elect(nodes, leader, BigInt(2 + n));
+    assert.equal(home(nodes), own);
+    assert.ok(!isOutranked(nodes, own));
+  });
+});
+
 test("a home that has missed an election is left, also by the attempts that wait there", () => {
   const nodes = voters(3);
   const own = home(nodes)!;
