@@ -44,3 +44,10 @@ leader from 48 to 30.
 | One follower is lost | That one's go to the leader or the other follower, at random. By the costs above, the two are equally busy if the leader has a fifth of all clients, and this gives it a quarter. |
 | The leader is lost | None loses its connection. The new leader keeps its half until the old one is back. |
 | The leader of three is alone in the client's zone | Stay with it. Zones may be regions, and a follower would add a round trip between them. |
+
+`failover --scale 0.05 --times 2`, one run each on four busy cores, with all the other changes of that day. Both audits passed, and every call was answered.
+
+| Longest gaps, ms | `183d7106` | Sparing the leader |
+|---|---|---|
+| A follower is killed | 64, 42 | 55, 36 |
+| The leader is killed | 68, 218 | 63, 117 |

@@ -41,6 +41,9 @@ facts, in one fresh read, and say no as their own logic could. The leader sees o
 The price is that the "no" may name the code where the fan's limit is broken too. A decision with a key gains nothing, since its
 "no" has to close the key. Nor does one under a rule.
 
+On the aged log such a decision still waited in its client behind the backlog of appends: the refusals' p99 was 698 and 842 ms, and the sales' 204
+and 263 (`dc95e7b1`, at full size). It now passes that queue, and takes none of its places. That was not timed.
+
 ## Runs
 
 | `storm --scale 0.1`, one run each | All answered, s | Bystanders' median and p99, ms | Slowdown |
@@ -60,6 +63,7 @@ were not timed apart.
 
 **The gate alone showed no gain.** *Wrong guess:* that holding the crowd in the front would be enough. A client cannot see a crowd under
 a rule, which then takes all of its 64 places, and the gate makes those come free later. So the others now have as many places again.
+That first let a payment [pass its own hold](bugs/a-payment-passed-its-hold.md).
 The slowdown there is still 13 to 21, with one thread that admits all 20,000 buyers.
 
 **Not kept:** the same line in the client for tags whose count is a fact, to spare `storm-plain` its first 25,600 reads. At a tenth of the

@@ -9,6 +9,7 @@ import io.kestrel.client.decision.PendingDecision;
 import io.kestrel.client.decision.Verdict;
 import io.kestrel.client.flow.Backstop;
 import io.kestrel.client.flow.Promise;
+import io.kestrel.client.flow.Task;
 import io.kestrel.model.Amounts;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendExtras;
@@ -64,6 +65,7 @@ final class CallerClasses {
                 AppendCall.class,
                 AsyncClient.class,
                 Backstop.class,
+                Task.class,
                 Call.class,
                 ConsumerClient.class,
                 Failures.class,

@@ -12,6 +12,7 @@ import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.protocol.Wire;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,20 @@ class DecideSpentLimitTest extends DecideFixture {
         assertThat(cluster.received(request -> true))
                 .singleElement()
                 .matches(request -> request.hasRead() && !request.getRead().hasAtLeast());
+    }
+
+    @Test
+    void itWaitsBehindNoBacklogOfAppends() {
+        cluster.onAppend = group -> null;
+        List<Decision<String>> decisions = new ArrayList<>();
+        for (int seat = 0; seat < 1_000; seat++) decisions.add(buy("B" + seat));
+        decisions.add(withCode("A3", 1));
+
+        assertThat(start(client, decisions).get(1_000).join()).isEqualTo(no("used up"));
+
+        List<Wire.Request> reads = cluster.received(Wire.Request::hasRead);
+        assertThat(reads.subList(0, Math.min(100, reads.size())))
+                .anyMatch(read -> !read.getRead().hasAtLeast());
     }
 
     @Test

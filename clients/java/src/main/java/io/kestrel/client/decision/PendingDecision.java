@@ -82,6 +82,11 @@ public final class PendingDecision<R> extends Task {
     }
 
     @Override
+    protected boolean willProbablyOnlyRead() {
+        return decider.spent().suspectOf(decision) != null;
+    }
+
+    @Override
     public void giveUp(@Nullable Refused why) {
         Refused refusal = why == null ? TOO_LATE : why;
         fail(appending ? new Unknown(refusal.reason()) : refusal);

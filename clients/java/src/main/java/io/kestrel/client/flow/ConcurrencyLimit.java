@@ -39,8 +39,10 @@ public final class ConcurrencyLimit {
     /** A new leader is slow until its code has been compiled. */
     private static final int PERIODS_OF_GRACE = 16;
 
-    final CrowdLines crowds;
+    /** The task has ended, or goes on without a place. */
+    final NotInlined<Task> onLeave = new NotInlined<>(this::leave);
 
+    private final CrowdLines crowds;
     private final boolean shedsExcess;
     private final LongSupplier clock;
     private final FairQueue waiting = new FairQueue();
@@ -57,6 +59,10 @@ public final class ConcurrencyLimit {
 
     private int reviews;
     private int inFlight;
+
+    /** In flight beside those, since they had no reason to wait. There are at most as many again. */
+    private int passing;
+
     private long queueNanos;
     private long toldToWaitNanos;
     private int cautiousReviews;
@@ -139,19 +145,32 @@ public final class ConcurrencyLimit {
     }
 
     void startOrQueue(Task task) {
-        // A crowd that a node holds back keeps its places for long, so the others have as many again.
-        if (waiting.isEmpty() ? inFlight < limit : inFlight < 2 * limit && waiting.holdsOnlyACrowdApartFrom(task)) {
+        if (inFlight < limit && waiting.isEmpty()) {
             start(task);
+            return;
+        }
+        if (mayPass(task)) {
+            passing++;
+            task.place = Task.Place.BESIDE_THE_LIMIT;
+            task.start();
             return;
         }
         waiting.add(task, clock.getAsLong());
         noteIfFull();
     }
 
+    /** A crowd that a node holds back keeps its places for long. And what only reads adds nothing to a backlog of appends. */
+    private boolean mayPass(Task task) {
+        return passing < limit
+                && (waiting.holdsMostlyACrowd() || task.willProbablyOnlyRead())
+                && waiting.sharesNoTagWith(task);
+    }
+
     /** Not for a Conflict, which the leader may have held until its turn. */
     public void onAnswer(boolean toAppend, long tookNanos) {
         boolean prompt = (toAppend ? appends : reads).add(tookNanos);
-        if (prompt && cautiousReviews == 0 && !isCongested() && !waiting.isEmpty()) limit++;
+        // With no branch on the queue, for the reason that NotInlined gives.
+        if (prompt && cautiousReviews == 0 && !isCongested()) limit += Math.min(1, waiting.size());
         crowds.onAnswer(prompt);
     }
 
@@ -205,7 +224,15 @@ public final class ConcurrencyLimit {
         return true;
     }
 
-    void onReleased(Task task) {
+    private void leave(Task task) {
+        Task.Place place = task.place;
+        task.place = Task.Place.NONE;
+        if (place == Task.Place.WITHIN_THE_LIMIT) onReleased(task);
+        else if (place == Task.Place.BESIDE_THE_LIMIT) passing--;
+        crowds.leave(task);
+    }
+
+    private void onReleased(Task task) {
         if (task.startedAfterReview == reviews) startedLately--;
         inFlight--;
         served++;
@@ -282,7 +309,7 @@ public final class ConcurrencyLimit {
         mostInFlight = Math.max(mostInFlight, ++inFlight);
         startedLately++;
         task.startedAfterReview = reviews;
-        task.hasPlace = true;
+        task.place = Task.Place.WITHIN_THE_LIMIT;
         task.start();
     }
 

@@ -65,9 +65,6 @@ final class CrowdLines {
 
     final NotInlined<Task> onOffer = new NotInlined<>(this::offer);
 
-    /** The task has ended, or goes on without a place. */
-    final NotInlined<Task> onLeave = new NotInlined<>(this::leave);
-
     final NotInlined<Long> onReview = new NotInlined<>(this::review);
 
     private final ConcurrencyLimit limit;
@@ -121,7 +118,7 @@ final class CrowdLines {
         othersSeenNanos = reviewedNanos;
     }
 
-    private void leave(Task task) {
+    void leave(Task task) {
         Line[] own = task.lines;
         if (own == null) return;
         task.lines = null;

@@ -64,10 +64,13 @@ final class FairQueue {
         size++;
     }
 
-    /** Whether most of those that wait are in one line, and this task shares a tag with none that waits. */
-    boolean holdsOnlyACrowdApartFrom(Task task) {
+    /** Whether most of those that wait are in one line. */
+    boolean holdsMostlyACrowd() {
         long longestLine = lastRank - served.number;
-        if (longestLine <= CrowdLines.FEW || 2 * longestLine < size) return false;
+        return longestLine > CrowdLines.FEW && 2 * longestLine >= size;
+    }
+
+    boolean sharesNoTagWith(Task task) {
         List<String> tags = new ArrayList<>();
         task.addTagsTo(tags);
         for (String tag : tags) {

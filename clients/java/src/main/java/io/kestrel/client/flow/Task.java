@@ -15,6 +15,12 @@ public abstract class Task {
         void admit(Task task);
     }
 
+    enum Place {
+        NONE,
+        WITHIN_THE_LIMIT,
+        BESIDE_THE_LIMIT
+    }
+
     /** A cluster that has let a call run out of time is not helped by getting it again at once. */
     protected static final Duration RETRY_AFTER_A_TIMEOUT = Duration.ofMillis(100);
 
@@ -32,7 +38,7 @@ public abstract class Task {
     /** Those in which it counts as in flight. */
     CrowdLines.Line @Nullable [] lines;
 
-    boolean hasPlace;
+    Place place = Place.NONE;
     int startedAfterReview;
 
     /** The {@link Backstop} may set it too, but only the loop gives its place back. */
@@ -55,6 +61,11 @@ public abstract class Task {
 
     /** The tags of its limits, unless it keeps an order among other tasks. It may wait behind a crowd on one of them. */
     protected void addLimitTagsTo(List<String> tags) {}
+
+    /** True of a decision that expects to be told no by its read. Asked only if it would have to wait. */
+    protected boolean willProbablyOnlyRead() {
+        return false;
+    }
 
     /** Null unless the limit is on a single tag. With a second, as for a fan at a show, it is about a small part of the first. */
     public static @Nullable String tagOf(Limit limit) {
@@ -88,11 +99,7 @@ public abstract class Task {
 
     /** Lets another task have its place. It goes on without one. */
     public final void releasePlace() {
-        ConcurrencyLimit offeredTo = limit;
-        if (!hasPlace || offeredTo == null) return;
-        hasPlace = false;
-        offeredTo.onReleased(this);
-        offeredTo.crowds.onLeave.accept(this);
+        if (place != Place.NONE && limit != null) limit.onLeave.accept(this);
     }
 
     /** It is over. Returns false if it was already, and so has been answered. */
@@ -104,8 +111,7 @@ public abstract class Task {
         if (offeredTo == null) return first;
         limit = null;
         offeredTo.underWay--;
-        if (hasPlace) offeredTo.onReleased(this);
-        offeredTo.crowds.onLeave.accept(this);
+        offeredTo.onLeave.accept(this);
         return first;
     }
 }
