@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,7 @@ class ConcurrencyLimitTest {
                 sent.remove(random.nextInt(before--)).end();
             }
             for (Task started : sent.subList(before, sent.size())) {
-                Queue<Task> line = unstarted.get(((Plain) started).tags.get(0));
+                Queue<Task> line = Objects.requireNonNull(unstarted.get(((Plain) started).tags.get(0)));
                 line.removeIf(Task::isDone);
                 assertThat(started).isSameAs(line.remove());
             }
