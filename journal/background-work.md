@@ -26,7 +26,7 @@ It cannot be taken back either. We thought of giving a late flush up and repeati
 
 ## What was built
 
-`BusyCores` is the last row, in plain Java. Its rests double from 1 to 16 ms while naps keep ending late. It rests for at most two seconds at a stretch, and for half of a lasting overload.
+`BusyCores` is the last row, in plain Java. Its rests double from 1 to 8 ms while naps keep ending late. It rests for at most two seconds at a stretch, and for half of a lasting overload.
 
 | Work | Where it rests | It stops giving way |
 |---|---|---|
@@ -37,9 +37,20 @@ It cannot be taken back either. We thought of giving a late flush up and repeati
 
 Sorting a memtable, adding its keys to the filter and RocksDB's own reading back do not rest. The scrubber has its own pace, and took 0.04 cores.
 
+## Where a wait for a core is usual
+
+On the aged log at full size, threads waited for a core about as long as they ran even before the crowd, and flushes took 0.77 cores on each node, merges 0.45 and the upkeep 0.22. By reading, the first version
+then spends all its slack in the calm. So three quarters of it are now kept for a rush, which is when the last 32 naps ended twice as late as those of the last ten seconds (`WakeUpDelays`).
+Only a unit test has shown that. **Whether a real crowd doubles those delays was not measured.** And a flush that needs 77% of one thread has little to give: it must catch up on several afterwards.
+
+In that run six or seven cores were idle while threads waited. We did not find out why. Linux looks at fewer cores for a waking thread the busier they are, and at none from 85% on, and a core that is idle
+only briefly takes no work from others. The kernel of our own virtual machine was also started with `sched_vcpu_pack=15`, which by its name packs threads onto fewer cores.
+
+A profile of `history --aged --scale 0.1` showed no large part in the flush's 5.3 µs an append: postings 1.5, keys 1.2, the summaries' run 1.1, their cache 0.8, the filter 0.4 and the ingestion 0.3.
+
 ## A lasting overload
 
-`onsale --scale 0.15 --rate 60000` with 96 MiB for the index, on five cores that carry about half of that, once. The backlog lasted for 110 s. The longest gap between
+`onsale --scale 0.15 --rate 60000` with 96 MiB for the index, on five cores that carry about half of that, once, before the reserve for a rush. The backlog lasted for 110 s. The longest gap between
 commits was 138 ms, there was no election, and the audit passed. Flushes and merges got 0.3 cores on each node. The load's own process ran short of heap, so the rates say nothing.
 
 **What it gains for the buyers of a real on-sale was not measured here.** Single crowds on five cores gave a worst p99 of 29 ms with it, 432 with it and a log of the compiler, and 84 without it.

@@ -56,7 +56,7 @@ public final class Upkeep {
     private void run() {
         try {
             while (!stopping && database.damage() == null) {
-                if (step()) cores.giveWay(() -> !stopping && canWait.getAsBoolean());
+                if (step()) cores.giveWay(() -> !stopping && canWait.getAsBoolean() ? 1 : 0);
                 else LockSupport.parkNanos(IDLE_WAIT.toNanos());
             }
         } catch (DamagedIndexException damage) {

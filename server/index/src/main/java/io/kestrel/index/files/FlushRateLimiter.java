@@ -53,7 +53,7 @@ public final class FlushRateLimiter {
         if (done % STEPS_PER_LOOK >= names) return;
         if (clock.getAsLong() - restedAtNanos < SLICE_NANOS) return;
         for (int rests = 0; rests < MOST_RESTS_PER_SLICE && lateness() < 0; rests++) rest.accept(SLICE_NANOS);
-        cores.giveWay(() -> lateness() < MOST_LATE);
+        cores.giveWay(() -> 1 - lateness() / MOST_LATE);
         restedAtNanos = clock.getAsLong();
     }
 

@@ -55,10 +55,10 @@ final class MergePacer {
     }
 
     void look() {
-        if (!cores.wakesLateFrom(LOOK_EVERY_NANOS)) return;
+        if (!cores.areBusyAfter(LOOK_EVERY_NANOS)) return;
         rate.setSlowed(true);
         try {
-            cores.rest(() -> !stopping && canWait.getAsBoolean());
+            cores.rest(() -> !stopping && canWait.getAsBoolean() ? 1 : 0);
         } finally {
             rate.setSlowed(false);
         }

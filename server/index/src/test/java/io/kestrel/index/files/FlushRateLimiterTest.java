@@ -42,7 +42,7 @@ class FlushRateLimiterTest {
     void onBusyCoresItGivesWayUntilItIsLate() {
         lateNanos = 2_000_000;
         nowNanos += 10_000_000_000L;
-        nextMemtableFull = 0.5;
+        nextMemtableFull = 0.1;
         long before = nowNanos;
         work(1024);
         assertThat(nowNanos - before).isGreaterThan(1_000_000_000);

@@ -2,7 +2,7 @@ package io.kestrel.log.io;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -15,48 +15,68 @@ import java.util.function.LongSupplier;
  * journal/background-work.md.
  */
 public final class BusyCores {
-    /** An idle core wakes a thread within about a third of this, also in a virtual machine. */
-    private static final long LATE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final WakeUpDelays OF_THIS_PROCESS = new WakeUpDelays();
 
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     /** A crowd has passed by then. */
     static final long MOST_SAVED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** So much of its slack is kept for a rush. Where a wait for a core is usual, it would otherwise all be spent before one. */
+    private static final double RESERVE = 0.75;
+
+    private final WakeUpDelays delays;
     private final LongSupplier clock;
     private final LongConsumer sleep;
     private long savedNanos;
+
+    private boolean mayRest(DoubleSupplier slack) {
+        double kept = delays.isRush() ? 0 : RESERVE;
+        return earn() > kept * MOST_SAVED_NANOS && slack.getAsDouble() > kept;
+    }
+
     private long earnedUntilNanos;
 
     public BusyCores() {
-        this(System::nanoTime, LockSupport::parkNanos);
+        this(OF_THIS_PROCESS, System::nanoTime, LockSupport::parkNanos);
     }
 
     public BusyCores(LongSupplier clock, LongConsumer sleep) {
+        this(new WakeUpDelays(), clock, sleep);
+    }
+
+    private BusyCores(WakeUpDelays delays, LongSupplier clock, LongConsumer sleep) {
+        this.delays = delays;
         this.clock = clock;
         this.sleep = sleep;
         this.earnedUntilNanos = clock.getAsLong();
     }
 
-    /** Call it after about a millisecond of work, and with no lock that a request needs. */
-    public void giveWay(BooleanSupplier canWait) {
-        if (canWait.getAsBoolean() && wakesLateFrom(SHORTEST_NAP_NANOS)) rest(canWait);
+    /**
+     * Call it after about a millisecond of work, and with no lock that a request needs.
+     *
+     * @param slack 1 for work that is on time, and 0 or less once it can wait no longer
+     */
+    public void giveWay(DoubleSupplier slack) {
+        if (slack.getAsDouble() > 0 && areBusyAfter(SHORTEST_NAP_NANOS)) rest(slack);
     }
 
     /** Sleeps, and says whether the cores were busy at the end. */
-    public boolean wakesLateFrom(long napNanos) {
+    public boolean areBusyAfter(long napNanos) {
         long dueNanos = clock.getAsLong() + napNanos;
         sleep.accept(napNanos);
-        return clock.getAsLong() - dueNanos > LATE_NANOS;
+        long now = clock.getAsLong();
+        delays.note(now - dueNanos, now);
+        return now - dueNanos > WakeUpDelays.LATE_NANOS || delays.isRush();
     }
 
     /** Until a core is idle, the work can wait no longer, or half of the time has been spent here. */
-    public void rest(BooleanSupplier canWait) {
+    public void rest(DoubleSupplier slack) {
         long napNanos = FIRST_REST_NANOS;
-        for (boolean busy = true; busy && earn() > 0 && canWait.getAsBoolean(); ) {
-            busy = wakesLateFrom(napNanos);
+        for (boolean busy = true; busy && mayRest(slack); ) {
+            busy = areBusyAfter(napNanos);
             savedNanos -= clock.getAsLong() - earnedUntilNanos;
             napNanos = Math.min(2 * napNanos, LONGEST_REST_NANOS);
         }

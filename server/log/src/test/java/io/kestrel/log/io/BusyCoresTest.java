@@ -2,7 +2,9 @@ package io.kestrel.log.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.BooleanSupplier;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class BusyCoresTest {
@@ -10,46 +12,65 @@ class BusyCoresTest {
 
     private long nowNanos;
     private long busyUntilNanos;
-    private final BusyCores cores =
-            new BusyCores(() -> nowNanos, nap -> nowNanos += nap + (nowNanos < busyUntilNanos ? MS / 2 : MS / 20));
+    private long busyDelayNanos = MS / 2;
+    private LongSupplier usualDelayNanos = () -> MS / 20;
+    private final BusyCores cores = new BusyCores(() -> nowNanos, nap -> nowNanos += nap + delayNanos());
 
     @Test
     void idleCoresHardlyDelayTheWork() {
-        assertThat(millisOfWorkIn(1000, () -> true)).isGreaterThan(900);
+        assertThat(millisOfWorkIn(1000, () -> 1)).isGreaterThan(900);
     }
 
     @Test
     void workRestsThroughARushAndThenGoesOn() {
-        millisOfWorkIn(5000, () -> true);
+        millisOfWorkIn(5000, () -> 1);
         busyUntilNanos = nowNanos + 1500 * MS;
 
-        assertThat(millisOfWorkIn(1500, () -> true)).isOne();
-        assertThat(millisOfWorkIn(1000, () -> true)).isGreaterThan(900);
+        assertThat(millisOfWorkIn(1500, () -> 1)).isOne();
+        assertThat(millisOfWorkIn(1000, () -> 1)).isGreaterThan(900);
     }
 
     @Test
     void aLastingOverloadLeavesItHalfOfItsUsualShare() {
-        millisOfWorkIn(600_000, () -> true);
+        millisOfWorkIn(600_000, () -> 1);
         busyUntilNanos = Long.MAX_VALUE;
 
         // Without rests it would wait half a millisecond for each of work.
-        assertThat(millisOfWorkIn(60_000, () -> true)).isBetween(18_000, 20_000);
+        assertThat(millisOfWorkIn(60_000, () -> 1)).isBetween(18_000, 20_000);
     }
 
     @Test
     void aRestEndsOnceTheWorkIsDue() {
-        millisOfWorkIn(5000, () -> true);
+        millisOfWorkIn(5000, () -> 1);
         busyUntilNanos = Long.MAX_VALUE;
         long dueNanos = nowNanos + 100 * MS;
 
-        assertThat(millisOfWorkIn(1000, () -> nowNanos < dueNanos)).isBetween(880, 901);
+        assertThat(millisOfWorkIn(1000, () -> nowNanos < dueNanos ? 1 : 0)).isBetween(880, 901);
     }
 
-    private int millisOfWorkIn(long millis, BooleanSupplier canWait) {
+    @Test
+    void whereAWaitForACoreIsUsualTheSlackIsKeptForARush() {
+        var random = new SplittableRandom(1);
+        usualDelayNanos = () -> random.nextInt(10) < 9 ? MS / 2 : 0;
+        millisOfWorkIn(60_000, () -> 1);
+        assertThat(millisOfWorkIn(1000, () -> 0.5))
+                .as("work that is a little late")
+                .isGreaterThan(600);
+
+        busyDelayNanos = 2 * MS;
+        busyUntilNanos = nowNanos + 1000 * MS;
+        assertThat(millisOfWorkIn(1000, () -> 0.5)).isLessThan(20);
+    }
+
+    private long delayNanos() {
+        return nowNanos < busyUntilNanos ? busyDelayNanos : usualDelayNanos.getAsLong();
+    }
+
+    private int millisOfWorkIn(long millis, DoubleSupplier slack) {
         int worked = 0;
         for (long end = nowNanos + millis * MS; nowNanos < end; worked++) {
             nowNanos += MS;
-            cores.giveWay(canWait);
+            cores.giveWay(slack);
         }
         return worked;
     }
