@@ -29,6 +29,6 @@ final class WakeUpDelays {
     }
 
     synchronized boolean isRush() {
-        return latestNanos > Math.max(LATE_NANOS, RUSH_FACTOR * usualNanos);
+        return latestNanos > LATE_NANOS && latestNanos > RUSH_FACTOR * usualNanos;
     }
 }
