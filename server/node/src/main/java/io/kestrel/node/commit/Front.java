@@ -105,6 +105,7 @@ final class Front implements AutoCloseable {
 
         List<PendingAppend> bundle = waiting.take(window.hasRoom() ? bundleBytes : 0, beganNanos);
         boolean isFull = bundle.size() >= FrontQueue.MOST_APPENDS || PendingAppend.weightOf(bundle) >= bundleBytes;
+        long restNanos = intervalNanos * (bundle.size() >= BUSY_APPENDS ? 2 : 1);
         boolean mayRead = diskWindow.hasRoom() && waitingForDisk.isEmpty();
         if (bundle.size() >= HANDED_OVER_APPENDS && helpers.tryAcquire())
             workers.checks().execute(() -> help(bundle, mayRead));
@@ -112,7 +113,6 @@ final class Front implements AutoCloseable {
 
         uplink.ship();
         if (isFull) return Loop.AGAIN;
-        long restNanos = intervalNanos * (bundle.size() >= BUSY_APPENDS ? 2 : 1);
         return Math.max(Loop.AGAIN, restNanos - (workers.env().nanoTime() - beganNanos));
     }
 

@@ -129,11 +129,12 @@ final class SecondIndex implements Intake.Claims {
         for (PendingAppend pending : rest) waitNanos = Math.min(waitNanos, pending.caller.nanosLeft(nowNanos) / 2);
         workers.orFatal(state.indexed()
                 .reach(furthest, nowNanos + waitNanos)
-                .handleAsync((_, _) -> lookUp(rest, new ArrayList<>()), workers.checks()));
+                .exceptionally(_ -> null)
+                .thenRunAsync(() -> lookUp(rest, new ArrayList<>()), workers.checks()));
     }
 
-    /** With this node's index as the second. Those that need its disk follow by themselves. Returns how many did not. */
-    private int lookUp(List<PendingAppend> claimed, List<PendingAppend> agreed) {
+    /** With this node's index as the second. Those that need its disk follow by themselves.  */
+    private void lookUp(List<PendingAppend> claimed, List<PendingAppend> agreed) {
         IndexView view = state.indexed().current();
         Epoch.Head head = null;
         BundleLookUp index = null;
@@ -154,7 +155,6 @@ final class SecondIndex implements Intake.Claims {
                 workers.orFatal(own.thenAccept(found -> compareLate(pending, claim, found)));
         }
         offer(agreed);
-        return agreed.size();
     }
 
     private void compareLate(PendingAppend pending, AppendState.Claimed claim, @Nullable Findings own) {
