@@ -60,6 +60,12 @@ its followers idle would gain about a twentieth; that is not built.
 Of the pool's time, a quarter lays the appends out, and half is the look-up, mostly cache misses in the memtable and the filter of keys. Of the serial step's 2.5 µs, 22% was
 the batch's hash, which the proposer now computes, and 10% the window's checksums, which now go eight bytes at a time. Neither was timed again by itself.
 
+At full size on the aged log, two runs each on a quiet machine: the commit before bundles had a worst p99 of 2,621 ms in one run, and left 1,612 calls unanswered in the other. With bundles it
+was 1,245 and 698 ms, with all answered. Offered 250,000 a second on a short log, they committed 131,000 and 166,000. These runs predate the front's mends below.
+
+**Batches.** A batch ended at 2 MiB of weight, which is about 770 of the on-sale's appends and a quarter of that in bytes. By arithmetic, eight in flight then carry 250,000 a second only while a
+commit takes under 25 ms. It may now have twice the weight, and still 2 MiB of bytes. That was not timed.
+
 ## What went wrong
 
 - **The witness got whole appends.** On a narrow link the leader's questions held up its entries, and it lost its term. Polls had always left the data out.
@@ -67,3 +73,10 @@ the batch's hash, which the proposer now computes, and 10% the window's checksum
 - **A slow witness was tried again by letting its score fade.** With little traffic every other append would then have waited for the voter in another region. Now it is asked beside the best.
 - **A front sent one call of 64 KiB for each bundle that it resolved,** which could be three times that. At the full rate on the aged log, resolved appends waited 100 ms to leave, outside every
   window. Its one thread was also 89% busy, at 10 µs an append where a short log takes 3. Now the pool resolves a busy front's bundles, and whoever resolves one sends all of it.
+
+## What is left
+
+- The leader unpacks every append, indexes it and compresses it. Fronts that compress their own blocks would save it about 3 µs.
+- A leader cannot ask its fronts for witnesses. If its caches are cold where theirs are warm, it makes those reads itself, outside any window.
+- `OrderGate` remembers at least 16,384 appends, which is 65 ms at 250,000 a second. A successor that waits longer at its front is held for 250 ms, refused and sent again.
+- One client can fill its front's window. Others pass it in the queue, but not at the leader.

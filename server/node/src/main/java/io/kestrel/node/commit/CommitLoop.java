@@ -47,6 +47,12 @@ final class CommitLoop implements AutoCloseable {
     /** After a batch of this many events the next one gathers for twice as long. */
     private static final int BUSY_EVENTS = 160;
 
+    /**
+     * Usual appends weigh four times what they add to a batch. If their weight alone ended it, the batches in flight would hold
+     * only 25 ms of the highest rate.
+     */
+    private static final int WEIGHT_A_BYTE = 2;
+
     /** While a batch gathers, what has come is judged this often, so that little is left to do when it is due. */
     private static final int PASSES_AN_INTERVAL = 3;
 
@@ -240,9 +246,10 @@ final class CommitLoop implements AutoCloseable {
         List<Round.Decided> provisional = new ArrayList<>();
         List<Round.Decided> certain = new ArrayList<>();
         long bytes = 0;
-        long mostDraftBytes = batchLimit.bytes(epoch.inFlight::hasCommitted, env.nanoTime());
+        long mostDraftBytes =
+                Math.min(tuning.batchBytes(), batchLimit.bytes(epoch.inFlight::hasCommitted, env.nanoTime()));
 
-        while (bytes < tuning.batchBytes()
+        while (bytes < (long) WEIGHT_A_BYTE * tuning.batchBytes()
                 && draft.sizeBytes() < mostDraftBytes
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && takeUntilDue(sequencer) instanceof PendingAppend pending) {
