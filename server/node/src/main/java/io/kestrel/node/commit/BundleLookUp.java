@@ -28,6 +28,12 @@ final class BundleLookUp {
 
     private static final CompletableFuture<@Nullable Findings> NONE = CompletableFuture.completedFuture(null);
 
+    private enum Reading {
+        NEVER,
+        BRIEFLY,
+        PATIENTLY
+    }
+
     private final LocalState state;
     private final Workers workers;
     private final long position;
@@ -57,13 +63,25 @@ final class BundleLookUp {
     /** The same, but null if it needs the disk and may not read it. */
     @Nullable
     CompletableFuture<@Nullable Findings> find(FlatGroup group, Caller caller, boolean mayRead) {
+        return find(group, caller, mayRead ? Reading.BRIEFLY : Reading.NEVER);
+    }
+
+    /** The same, but it waits for the disk as long as its caller does. For the leader, which has nobody to leave the append to. */
+    CompletableFuture<@Nullable Findings> findPatiently(FlatGroup group, Caller caller) {
+        return Objects.requireNonNull(find(group, caller, Reading.PATIENTLY));
+    }
+
+    private @Nullable CompletableFuture<@Nullable Findings> find(FlatGroup group, Caller caller, Reading reading) {
         if (!Findings.mayBeHandedOn(group, rules) || (costly >= MOST_COSTLY && !Findings.areQuickToGather(group)))
             return NONE;
         try {
             return CompletableFuture.completedFuture(findBriefly(group, caller, () -> inMemory));
         } catch (OutOfTimeException miss) {
             if (!Findings.areQuickToGather(group)) costly++;
-            else if (!state.readiness().defersToOthers()) return mayRead ? new Cold(group, caller).begin(miss) : null;
+            else if (!state.readiness().defersToOthers())
+                return reading == Reading.NEVER
+                        ? null
+                        : new Cold(group, caller, reading == Reading.PATIENTLY).begin(miss);
             return NONE;
         }
     }
@@ -92,13 +110,15 @@ final class BundleLookUp {
                 : IndexHistory.asOf(view, position, closedKeys);
     }
 
-    /** Nothing deposes a follower whose disk hangs, so no append waits long for one. */
+    /** Nothing deposes a follower whose disk hangs, so no append waits long for its disk. */
     private final class Cold implements ColdLookUps.Request {
         private final CompletableFuture<@Nullable Findings> found = new CompletableFuture<>();
         private final FlatGroup group;
         private final Caller caller;
+        private final boolean isPatient;
 
-        Cold(FlatGroup group, Caller caller) {
+        Cold(FlatGroup group, Caller caller, boolean isPatient) {
+            this.isPatient = isPatient;
             this.group = group;
             this.caller = caller;
         }
@@ -118,17 +138,18 @@ final class BundleLookUp {
 
         @Override
         public void goToPool(Caller hurried) {
-            if (hurried.nanosLeft(workers.env().nanoTime()) <= 0) {
+            Caller waiter = isPatient ? caller : hurried;
+            if (waiter.nanosLeft(workers.env().nanoTime()) <= 0) {
                 found.complete(null);
                 return;
             }
             var gathered = workers.resolves()
                     .submit(
-                            hurried,
+                            waiter,
                             () -> gather(
                                     group, caller, historyIn(state.indexed().view())));
             var _ = workers.deadlines()
-                    .limit(gathered, hurried.deadlineNanos(), Unavailable::timedOut)
+                    .limit(gathered, waiter.deadlineNanos(), Unavailable::timedOut)
                     .handle((findings, failure) -> found.complete(failure == null ? findings : null));
         }
     }

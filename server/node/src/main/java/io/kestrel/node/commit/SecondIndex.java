@@ -149,10 +149,11 @@ final class SecondIndex implements Intake.Claims {
                 index = new BundleLookUp(state, workers, view, head.position(), head.closedKeys(), head.rules());
             }
 
-            var own = index.find(pending.group, pending.caller);
-            if (own.isDone()) compareWithOwn(pending, claim, own.getNow(null), agreed);
+            var own = index.find(pending.group, pending.caller, false);
+            if (own != null) compareWithOwn(pending, claim, own.getNow(null), agreed);
             else if (pending.leaveBundle())
-                workers.orFatal(own.thenAccept(found -> compareLate(pending, claim, found)));
+                workers.orFatal(index.findPatiently(pending.group, pending.caller)
+                        .thenAccept(found -> compareLate(pending, claim, found)));
         }
         offer(agreed);
     }
