@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.model.Append;
@@ -146,6 +147,31 @@ class EndedEpochTest {
 
         node.node.state().indexer().hold(false);
         assertThat(node.send(ahead).join()).isInstanceOf(Declined.class);
+    }
+
+    @Test
+    void ofTwoEpochsThatSealTheSameBatchOnlyTheFirstSaysThatItWroteIt() throws InterruptedException {
+        // The log is ahead of the clock, so both batches take its time.
+        consensus.stepDown();
+        long aheadMillis = Instant.now().plus(Duration.ofMinutes(10)).toEpochMilli();
+        var earlier = EncodedAppend.of("earlier", List.of(Event.of("Seen")));
+        consensus.commit(
+                Batch.seal(ChainHead.EMPTY, 1, aheadMillis, List.of(earlier)).bytes());
+        consensus.lead();
+        var first = node.send(ADA_BUYS);
+        Proposal straggler = consensus.nextProposal();
+        consensus.failToHandOver();
+        var resend = node.send(ADA_BUYS);
+        Proposal twin = consensus.nextProposal();
+        assertThat(Batch.parse(twin.batch()).head())
+                .isEqualTo(Batch.parse(straggler.batch()).head());
+
+        consensus.commit(straggler.batch());
+        consensus.commit(twin.batch());
+
+        assertThat(List.of(first.join(), resend.join()))
+                .filteredOn(answer -> answer instanceof Committed done && !done.duplicate())
+                .hasSizeLessThan(2);
     }
 
     @Test

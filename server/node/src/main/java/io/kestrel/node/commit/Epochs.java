@@ -29,6 +29,7 @@ final class Epochs {
     private volatile long leadingTerm = NOT_LEADING;
     private volatile @Nullable Epoch current;
     private @Nullable Epoch previous;
+    private ChainHead lastHead = ChainHead.EMPTY;
 
     Epochs(
             Consensus consensus,
@@ -74,8 +75,11 @@ final class Epochs {
 
     /** @param head the applied head, which has not moved if the batch was skipped */
     synchronized void onBatch(ChainHead head) {
-        if (previous != null) previous.inFlight.onApplied(head);
-        if (current instanceof Epoch epoch && !epoch.inFlight.onApplied(head)) restart(epoch);
+        boolean wasSkipped = head.equals(lastHead);
+        lastHead = head;
+        // Two epochs of one term can seal the very same batch. It is written once, so only one may take it for its own.
+        boolean isTaken = wasSkipped || (previous != null && previous.inFlight.onApplied(head));
+        if (current instanceof Epoch epoch && (isTaken || !epoch.inFlight.onApplied(head))) restart(epoch);
     }
 
     /** Ends {@code epoch} and begins another, once everything that it proposed has been applied or is lost for good. */
