@@ -8,6 +8,7 @@ import io.kestrel.client.NodeHandle;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Consistency;
+import io.kestrel.model.Cursors;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -64,7 +65,7 @@ record Direct(NodeHandle handle) {
         List<StoredEvent> log = new ArrayList<>();
         ReadResult page;
         do {
-            page = read(Selection.events(Query.ALL).after(Position.of(log.size())), Consistency.FRESH);
+            page = read(Selection.events(Query.ALL).after(cursorAfter(log)), Consistency.FRESH);
             for (StoredEvent event : page.first().events()) {
                 log.add(event);
                 assertThat(event.position().value()).isEqualTo(log.size());
@@ -79,11 +80,17 @@ record Direct(NodeHandle handle) {
         List<StoredEvent> found = new ArrayList<>();
         ReadResult page;
         do {
-            Position after = found.isEmpty() ? Position.START : found.getLast().position();
-            page = read(Selection.events(query).after(after), Consistency.FRESH);
+            page = read(Selection.events(query).after(cursorAfter(found)), Consistency.FRESH);
             found.addAll(page.first().events());
         } while (page.first().truncated());
         return found;
+    }
+
+    /** A handle names no history, so beyond a fork the node takes only cursors from it. */
+    private Position cursorAfter(List<StoredEvent> found) {
+        if (found.isEmpty()) return Position.START;
+        return Position.of(Cursors.of(handle.status(ATTEMPT).join())
+                .cursorOf(found.getLast().position()));
     }
 
     static boolean isFinal(AppendResult answer) {
