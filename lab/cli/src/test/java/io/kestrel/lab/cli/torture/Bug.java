@@ -118,7 +118,7 @@ enum Bug {
     /** It first calls another method of its object, which takes and returns nothing. */
     record Preceded(String type, String method, String by) implements Change {}
 
-    /** It does its work twice. It must be static and return nothing. */
+    /** It does its work twice. It must be static, and gives its second result. */
     record Repeated(String type, String method) implements Change {}
 
     /** One call of it begins with {@link BugPlanter#stallOnce}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.sequencer.FindingsDigest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
@@ -79,6 +80,9 @@ public final class BugPlanter implements ClassFileTransformer {
             assertThat(type.getDeclaredMethods())
                     .as("the methods of %s", type)
                     .anyMatch(method -> method.getName().equals(change.method()));
+            assertThat(ClassFile.of().verify(new BugPlanter(changes).plant(type.getName())))
+                    .as("what is wrong with %s after %s", type, change)
+                    .isEmpty();
         }
     }
 
@@ -92,8 +96,19 @@ public final class BugPlanter implements ClassFileTransformer {
         return name == null || !name.startsWith("io/kestrel/") ? null : plant(name, bytes);
     }
 
+    /** The class of this name, from the class path, with the bug. */
+    byte[] plant(String name) throws ClassNotFoundException {
+        String path = name.replace('.', '/');
+        try (InputStream in = BugPlanter.class.getResourceAsStream("/" + path + ".class")) {
+            if (in == null) throw new ClassNotFoundException(name);
+            return plant(path, in.readAllBytes());
+        } catch (IOException e) {
+            throw new ClassNotFoundException(name, e);
+        }
+    }
+
     /** @param name with slashes */
-    byte[] plant(String name, byte[] bytes) {
+    private byte[] plant(String name, byte[] bytes) {
         byte[] planted = bytes;
         for (Bug.Change change : changes) {
             if (name.replace('/', '.').equals("io.kestrel." + change.type())) {
@@ -180,7 +195,8 @@ public final class BugPlanter implements ClassFileTransformer {
                         code.loadLocal(TypeKind.from(shape.parameterType(argument)), code.parameterSlot(argument));
                     code.invokestatic(type.thisClass().asSymbol(), once, shape);
                 }
-                code.return_();
+                // The first result is left on the stack, which a return discards.
+                code.return_(TypeKind.from(shape.returnType()));
             });
         });
     }

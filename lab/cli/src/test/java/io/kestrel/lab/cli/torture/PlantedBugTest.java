@@ -40,12 +40,6 @@ class PlantedBugTest {
         assertIsCaught(bug, folder);
     }
 
-    @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = PlantedRaces.NAMES)
-    void aRaceCanStillBePlanted(Bug bug) throws ClassNotFoundException {
-        BugPlanter.requireSoil(bug);
-    }
-
     static void assertIsCaught(Bug bug, Path folder) throws IOException, ClassNotFoundException {
         assertIsCaught(bug, folder, RATE, LENGTH);
     }

@@ -6,8 +6,6 @@ import io.kestrel.lab.check.Promise;
 import io.kestrel.lab.cli.simulation.Simulation;
 import io.kestrel.lab.cli.torture.Bug.Gutted;
 import io.kestrel.lab.cli.torture.Bug.Replaced;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -93,14 +91,8 @@ class PlantedInSimulationTest {
 
         @Override
         protected Class<?> findClass(String name) throws ClassNotFoundException {
-            String path = name.replace('.', '/');
-            try (InputStream in = getParent().getResourceAsStream(path + ".class")) {
-                if (in == null) throw new ClassNotFoundException(name);
-                byte[] bytes = planter.plant(path, in.readAllBytes());
-                return defineClass(name, bytes, 0, bytes.length);
-            } catch (IOException e) {
-                throw new ClassNotFoundException(name, e);
-            }
+            byte[] bytes = planter.plant(name);
+            return defineClass(name, bytes, 0, bytes.length);
         }
     }
 }
