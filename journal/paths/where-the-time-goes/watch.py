@@ -177,6 +177,8 @@ class Watch:
             series["kReads"].append(f"{(b.disk[0] - a.disk[0]) / (b.at - a.at) / 1000:.0f}")
             collecting = sum(count for (_, name), count in (b.running - a.running).items() if name == "gc")
             series["gcCores"].append(f"{collecting / 1e6 / (b.at - a.at):.0f}")
+            upkeep = sum(count for (_, name), count in (b.running - a.running).items() if name.startswith("index-"))
+            series["indexCores"].append(f"{upkeep / 1e6 / (b.at - a.at):.1f}")
         lines += [f"{name} {' '.join(values)}" for name, values in series.items()]
         cpu = [y - x for x, y in zip(first.cpu, last.cpu, strict=True)]
         io = [y - x for x, y in zip(first.disk, last.disk, strict=True)]
