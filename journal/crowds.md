@@ -91,3 +91,18 @@ field and works with the previous release. A call that runs out of time now has 
 `onsale` at 50,000 a second committed 46,700, and at 70,000 about 26,000. In both, every call had an answer or a time to retry. But at 70,000
 the load's one thread was full, and up to 18 s late, so **whether the rate holds in an overload was not shown.** The load also never resends
 a refused release. Its seats then stay taken, and late in the run most holds were declined, which counts as no commit.
+
+## At full size
+
+On a quiet machine of 32 cores, `183d7106` against `cf3f37c8`. That build has all of the above but the last step for refusals. It also has the path of bundles and other
+work, so **no figure is this change's alone.**
+
+| | Before | After | Target |
+|---|---|---|---|
+| `storm`: all answered, s | 0.31 | **0.39** | 0.3 |
+| Bystanders' slowdown | 12 | **5.8** | 2 |
+| `onsale`: the worst p99, ms. The earlier runs lost more time to the host. | 90, 464 | 79, 42 | 6 × 3.7 |
+| `onsale --rate 500000`: share of the best rate | 0.65 | **0.78** | 0.9 |
+| Calls with neither an answer nor a time to retry | 6,186 | 0 | 0 |
+
+In a storm the load takes 14 cores, on the threads that also carry the bystanders' calls. We suspect that making 50,000 calls at once there is what is left of the slowdown, but have not measured it.
