@@ -257,7 +257,7 @@ class FrontsTest {
                 .isEqualTo(new Committed(Position.of(3), Position.of(3), true));
     }
 
-    /** With no memory for the directory and no scrubber, nothing brings the sale back once it has left memory. */
+    /** The directory has no memory, and there is no scrubber. Should a flush or a merge still bring the sale back, the scene is set again. */
     @Test
     void aFrontWhoseReadsHangLeavesItsAppendsToTheLeader(@TempDir Path folder) throws InterruptedException {
         front.close();
@@ -272,25 +272,31 @@ class FrontsTest {
         BooleanSupplier isInMemory =
                 () -> indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary())
                         == TagSummary.Outcome.FILLED;
-        for (int i = 0; indexed.view().memoryStart() == 0 || isInMemory.getAsBoolean(); i++) {
-            assertThat(i).as("appends until the sale has left memory").isLessThan(5000);
-            commit(leader.send(Append.of(IntStream.range(100 * i, 100 * i + 100)
-                    .mapToObj(fan -> Event.of("Seen", "fan:" + fan))
-                    .toList())));
-            giveTheFront(lastBatch);
-        }
-
         var hung = new CompletableFuture<Void>();
         try {
             for (int thread = 0; thread < 100; thread++) {
                 var _ = front.node.workers().resolves().submit(Caller.within(100 + thread, PATIENCE), hung::join);
             }
             HungRead.holdUp(front.node.workers().coldLookUps(), hung);
-            assertThat(indexed.view().withoutFileReads().summarize(seat, 0, seat.length, new TagSummary()))
-                    .isEqualTo(TagSummary.Outcome.NEEDS_DISK);
 
-            assertThat(front.send(buy("seat:0"), Duration.ofSeconds(10)).join()).isInstanceOf(Conflict.class);
-            assertThat(fronts("adopted")).isEqualTo(0L);
+            int appends = 0;
+            Object adoptedBefore;
+            do {
+                while (indexed.view().memoryStart() == 0 || isInMemory.getAsBoolean()) {
+                    assertThat(++appends)
+                            .as("appends until the sale has left memory")
+                            .isLessThan(5000);
+                    commit(leader.send(Append.of(IntStream.range(100 * appends, 100 * appends + 100)
+                            .mapToObj(fan -> Event.of("Seen", "fan:" + fan))
+                            .toList())));
+                    giveTheFront(lastBatch);
+                }
+                adoptedBefore = fronts("adopted");
+                assertThat(front.send(buy("seat:0"), Duration.ofSeconds(10)).join())
+                        .isInstanceOf(Conflict.class);
+            } while (isInMemory.getAsBoolean());
+
+            assertThat(fronts("adopted")).isEqualTo(adoptedBefore);
         } finally {
             hung.complete(null);
         }
