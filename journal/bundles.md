@@ -63,6 +63,10 @@ the batch's hash, which the proposer now computes, and 10% the window's checksum
 At full size on the aged log, two runs each on a quiet machine: the commit before bundles had a worst p99 of 2,621 ms in one run, and left 1,612 calls unanswered in the other. With bundles it
 was 1,245 and 698 ms, with all answered. Offered 250,000 a second on a short log, they committed 131,000 and 166,000. These runs predate the front's mends below.
 
+On an empty log, with the other changes of the same days and each build's own client, the on-sale's worst p99 went from 90 and 464 ms to 79 and 42. The older runs lost more time to the host.
+The leader went from 7.2 cores to 4.5, partly since clients now spare it. Offered 500,000 a second, 0.78 of the best rate committed, against 0.65, and every call had an answer or a time to retry.
+The load itself took 12 cores there.
+
 **Batches.** A batch ended at 2 MiB of weight, which is about 770 of the on-sale's appends and a quarter of that in bytes. By arithmetic, eight in flight then carry 250,000 a second only while a
 commit takes under 25 ms. It may now have twice the weight, and still 2 MiB of bytes. That was not timed.
 
@@ -80,3 +84,4 @@ commit takes under 25 ms. It may now have twice the weight, and still 2 MiB of b
 - A leader cannot ask its fronts for witnesses. If its caches are cold where theirs are warm, it makes those reads itself, outside any window.
 - `OrderGate` remembers at least 16,384 appends, which is 65 ms at 250,000 a second. A successor that waits longer at its front is held for 250 ms, refused and sent again.
 - One client can fill its front's window. Others pass it in the queue, but not at the leader.
+- A front learns that its disk is sick from a look-up of over 200 ms, and none waits longer than half of its caller's time. If all timeouts are under 400 ms, the cold appends beyond the disk's window are shed, and not left to the leader.
