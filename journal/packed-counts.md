@@ -76,6 +76,12 @@ their real size. That leaves little slack.
 was raised because the model lacked it, and it alone halved the reads. It also left 1.5 GiB of the advised machine's 96 for the system and its page cache. The model has 12 GiB again.
 Aged figures of builds from `35cfbad1` up to that step back are with 16.9, and are no comparison with an earlier build.
 
+**Where the 12 GiB go,** from the plans of one run at a scale of 0.06: 19% to the cache of pages, 5% to fences, 10 to 13% to the younger runs' filters, and the rest to fans. Those needed 82 to 93% of the whole,
+more as the on-sale went on, so a quarter to nearly half of the oldest run's fans stayed on the disk. No other division of that memory holds them all with any cache of pages worth having.
+
+**Not kept:** [the cache of pages lends two thirds of its memory](paths/packed-counts/lend-pages.patch) while counts lack room. In one small run each, on busy cores, the voters' reads fell from 0.44 to 0.40 an append,
+and the followers' excess over the leader stayed at 0.08. That is too little to tell from chance, and it was not run at full size. The patch's test has not been run.
+
 The model gets two more things that a real log would not:
 
 - **It packs 60 times sooner.** A real node needs about ten minutes, once it has learned and after each start.
