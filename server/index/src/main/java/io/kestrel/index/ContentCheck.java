@@ -46,8 +46,6 @@ import org.rocksdb.RocksDBException;
  * the types' codes and the number of closed keys.
  */
 public final class ContentCheck {
-    static final int SUMS_BYTES = 4 * Long.BYTES;
-
     private static final int KEY_BYTES_AT_ONCE = 64 << 10;
     private static final int VALUE_BYTES_PER_KEY_BYTE = 4;
 
@@ -201,18 +199,18 @@ public final class ContentCheck {
         return Optional.empty();
     }
 
-    void writeSumsTo(ByteBuffer out) {
-        out.putLong(digest).putLong(looseEnds).putLong(closedKeys).putLong(codedTypes);
+    void writeSumsTo(Varints.Writer out) {
+        out.add(digest).add(looseEnds).add(closedKeys).add(codedTypes);
     }
 
-    void readSumsFrom(ByteBuffer in) {
-        digest = in.getLong();
-        looseEnds = in.getLong();
-        closedKeys = in.getLong();
-        codedTypes = in.getLong();
+    void readSumsFrom(Varints.Reader in) {
+        digest = in.next();
+        looseEnds = in.next();
+        closedKeys = in.next();
+        codedTypes = in.next();
     }
 
-    private void add(ContentCheck part) {
+    void add(ContentCheck part) {
         digest += part.digest;
         looseEnds += part.looseEnds;
         closedKeys += part.closedKeys;

@@ -21,6 +21,7 @@ import io.kestrel.index.memtable.BatchNames;
 import io.kestrel.index.memtable.MemtableList;
 import io.kestrel.index.query.LayeredView;
 import io.kestrel.index.query.WalkedBalances;
+import io.kestrel.index.rocks.BackgroundAuditFiles;
 import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.index.rocks.IndexFolder;
 import io.kestrel.index.rocks.IndexScrubber;
@@ -71,6 +72,7 @@ public final class EventIndex implements AutoCloseable {
     private final TypeCodes typeCodes;
     private final MemtableList memory;
     private final Flusher flusher;
+    private final BackgroundAuditFiles auditFiles;
     private final List<DerivedStructure> derived;
     private final List<Upkeep> upkeeps = new CopyOnWriteArrayList<>();
     private final long originPosition;
@@ -110,6 +112,7 @@ public final class EventIndex implements AutoCloseable {
                 log,
                 origin,
                 failure);
+        this.auditFiles = new BackgroundAuditFiles(database, flusher::stopIfTheDiskHasFailed);
         keyFilter.open();
     }
 
@@ -131,7 +134,10 @@ public final class EventIndex implements AutoCloseable {
         try {
             index.checked = CheckedMark.isIn(folder);
             if (index.files.checkpoint() == null) index.markChecked();
-            if (!index.checked) index.summaries.dropUnlessWhole();
+            if (!index.checked) {
+                index.summaries.dropUnlessWhole();
+                index.auditFiles.unpin();
+            }
         } catch (RuntimeException e) {
             index.close(false);
             throw e;
@@ -381,7 +387,12 @@ public final class EventIndex implements AutoCloseable {
 
     /** @param isTheLogsFault is told by how much the index misses the log's digest, if it does, and may excuse that */
     public @Nullable ContentScan scanContents(LongPredicate isTheLogsFault) {
-        ContentScan scan = ContentScan.of(database, isTheLogsFault);
+        return scanContents(database, isTheLogsFault);
+    }
+
+    /** @param tables the index's own, or those that its {@link #auditFiles} have pinned */
+    public @Nullable ContentScan scanContents(IndexStore tables, LongPredicate isTheLogsFault) {
+        ContentScan scan = ContentScan.of(database, tables, isTheLogsFault);
         if (scan != null) scan.showNamesTo(keyFilter::requireHeld);
         return scan;
     }
@@ -419,6 +430,7 @@ public final class EventIndex implements AutoCloseable {
         if (!closed.compareAndSet(false, true)) return;
         try {
             if (rewriter instanceof FileRewriter running) running.stop();
+            auditFiles.close();
             memory.close();
             upkeeps.forEach(Upkeep::stopAndWait);
             flusher.stop(flush);
@@ -430,6 +442,10 @@ public final class EventIndex implements AutoCloseable {
 
     public TagSummaries summaries() {
         return summaries;
+    }
+
+    public BackgroundAuditFiles auditFiles() {
+        return auditFiles;
     }
 
     public KeyFilter keyFilter() {

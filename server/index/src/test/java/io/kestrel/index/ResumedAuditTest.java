@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.AuditPlace;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.Event;
@@ -90,7 +91,7 @@ class ResumedAuditTest {
         change.run();
         try (var index = open();
                 ContentScan scan = Objects.requireNonNull(index.scanContents())) {
-            scan.resume();
+            scan.resume(place().read());
             assertThat(scan.bytesRead()).isZero();
             while (!scan.isOver()) scan.step();
         }
@@ -107,11 +108,15 @@ class ResumedAuditTest {
         try (var index = open();
                 ContentScan scan = Objects.requireNonNull(index.scanContents())) {
             assertThat(scan.hasStoredDigest()).isTrue();
-            scan.resume();
+            scan.resume(place().read());
             scan.step();
-            if (!scan.isOver()) scan.savePlace();
+            if (!scan.isOver()) place().write(scan.place());
             return scan.isOver();
         }
+    }
+
+    private AuditPlace place() {
+        return new AuditPlace(folder, AuditPlace.Kind.UNCHECKED);
     }
 
     private EventIndex open() {

@@ -15,14 +15,12 @@ import io.kestrel.index.api.TagSummary;
 import io.kestrel.index.api.TagSummary.Outcome;
 import io.kestrel.index.encoding.IndexCheckpoint;
 import io.kestrel.index.encoding.Name;
-import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.files.IndexFiles;
 import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.tags.Boundary;
 import io.kestrel.index.tags.RunWriter;
 import io.kestrel.index.tags.Span;
 import io.kestrel.index.tags.StoredSummaries;
-import io.kestrel.index.tags.Summaries;
 import io.kestrel.index.tags.TagAudit;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -38,7 +36,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -341,7 +338,8 @@ class TagDirectoryTest {
                     Boundary.of(new IndexCheckpoint(ChainHead.EMPTY, 0, 0)),
                     Boundary.of(Objects.requireNonNull(files.checkpoint())));
             try (var stored = new StoredSummaries(files, index.flushedThrough());
-                    var writer = new RunWriter(folder, span, true, new Miscounted(stored, "show:1", times))) {
+                    var writer = new RunWriter(
+                            folder, span, true, new Miscounted(stored, Name.tag("show:1").bytes, times))) {
                 writer.copy(Integer.MAX_VALUE);
                 writer.finish();
             }
@@ -361,28 +359,6 @@ class TagDirectoryTest {
             }
 
             requireRight(index);
-        }
-    }
-
-    private record Miscounted(Summaries right, String tag, int times) implements Summaries {
-        @Override
-        public boolean next() throws IOException {
-            return right.next();
-        }
-
-        @Override
-        public byte[] name() {
-            return right.name();
-        }
-
-        @Override
-        public int nameLength() {
-            return right.nameLength();
-        }
-
-        @Override
-        public void addTo(TypeCounts sum) {
-            for (int n = Arrays.equals(name(), Name.tag(tag).bytes) ? times : 1; n > 0; n--) right.addTo(sum);
         }
     }
 

@@ -122,8 +122,9 @@ record StatusReport(
 
     private @Nullable String withProgress(@Nullable String waitingFor, CatchUpGauge.@Nullable Progress progress) {
         if (fileCatchUp.doing() instanceof String copying) return waitingFor + ' ' + copying;
-        if (state.indexer().isAuditing())
-            return waitingFor + " Its audit has read " + (state.indexer().auditedBytes() >> 20) + " MiB.";
+        if (state.indexer().auditProgress() instanceof String reached)
+            return waitingFor + " Its audit has read " + (state.indexer().auditedBytes() >> 20) + " MiB, and is at "
+                    + reached + ".";
         return progress == null ? waitingFor : waitingFor + ' ' + progress.describe();
     }
 
@@ -162,8 +163,10 @@ record StatusReport(
         details.put("release", Versions.CURRENT.release());
         details.put("entryFormat", consensus.writableFormat());
         details.put("indexHead", state.indexer().reached());
-        if (state.indexer().isAuditing())
+        if (state.indexer().auditProgress() instanceof String reached) {
             details.put("indexAuditedBytes", state.indexer().auditedBytes());
+            details.put("indexAudit", reached);
+        }
         if (progress != null) details.put("catchUp", progress.details());
         details.put("indexRebuilds", state.indexer().rebuilds());
         details.put("healing", healing.details());

@@ -68,6 +68,8 @@ enum FileKind {
     INDEX_CHECKED(Worth.NONE, "index/(checked|disputed)"),
     INDEX_RECORD(Worth.NONE, "index/checked-files(\\.new)?"),
     INDEX_AUDIT_PLACE(Worth.NONE, "index/(audit|tags)-place(\\.new)?"),
+    INDEX_AUDITED(Worth.NONE, "index/audited(\\.tmp)?/.*"),
+    INDEX_DEMAND(Worth.NONE, "index/tags-demand"),
     INDEX_LOCK(Worth.NONE, "index/LOCK"),
     /** It stays empty, since files are ingested whole. */
     INDEX_WRITE_AHEAD_LOG(Worth.NONE, "index/[0-9]+\\.log"),

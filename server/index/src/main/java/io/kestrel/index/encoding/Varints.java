@@ -48,6 +48,11 @@ public final class Varints {
             return size;
         }
 
+        /** With its length in front. */
+        public Writer addSized(byte[] source) {
+            return add(source.length).addBytes(source, 0, source.length);
+        }
+
         public Writer clear() {
             size = 0;
             return this;
@@ -99,6 +104,12 @@ public final class Varints {
         public void skip(int count) {
             if (count < 0 || count > end - at) throw new DamagedIndexException("a stored value is cut short");
             at += count;
+        }
+
+        public byte[] nextSized() {
+            int length = (int) next();
+            skip(length);
+            return Arrays.copyOfRange(bytes, at - length, at);
         }
 
         public long next() {

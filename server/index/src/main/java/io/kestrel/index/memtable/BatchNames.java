@@ -8,6 +8,7 @@ import io.kestrel.index.encoding.TableRows;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ControlRecord;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class BatchNames implements Batch.Visitor {
     private final long[] lasts = new long[NameGroup.CAPACITY];
 
     private @Nullable Memtable memtable;
+    private @Nullable IntConsumer onCode;
     private long mostBytes;
     private boolean hasRoom;
     private long sum;
@@ -41,6 +43,11 @@ public final class BatchNames implements Batch.Visitor {
     /** For batches that have been indexed, so that their types have their codes. */
     public static BatchNames ofIndexed(TypeCodes typeCodes) {
         return new BatchNames(typeCodes, false);
+    }
+
+    /** The visitor is shown the code of each event's type, in order. */
+    void showCodesTo(IntConsumer visitor) {
+        onCode = visitor;
     }
 
     /** Of its postings and keys, closed ones too, and of its changes to rows. */
@@ -119,6 +126,9 @@ public final class BatchNames implements Batch.Visitor {
             if (terms.isType(i)) latestCode = terms.typeCode(i, typeCodes, assignsCodes);
             codes[i] = latestCode;
             added += ContentDigest.ofPosting(terms.digest(i), positions[i], latestCode);
+        }
+        if (onCode != null) {
+            for (int i = 0; i < terms.size(); i++) onCode.accept(codes[i]);
         }
         if (memtable != null) memtable.addPostings(terms, positions, codes);
         drained(terms, added);

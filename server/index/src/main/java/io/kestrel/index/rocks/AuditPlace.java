@@ -1,33 +1,68 @@
 package io.kestrel.index.rocks;
 
+import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
 import io.kestrel.log.io.Disk;
 import io.kestrel.model.StartupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 
-/** How far the audit has come that earns the {@link CheckedMark}. Without this file it begins again. */
+/**
+ * How far an audit has come. Without this file it begins again. It names the index and the kind of audit, and it goes whenever the
+ * {@link CheckedMark} changes, or a start finds tables that it does not know.
+ */
 public final class AuditPlace {
     private static final String NAME = "audit-place";
 
-    private AuditPlace() {}
+    /** They check different things, so none goes on from another's place. */
+    public enum Kind {
+        UNCHECKED,
+        DISPUTED,
+        BACKGROUND
+    }
+
+    private final CheckedFile file;
+    private final long owner;
+
+    public AuditPlace(Path folder, Kind kind) {
+        file = new CheckedFile(folder.resolve(NAME), 1);
+        owner = ContentDigest.join(ContentDigest.ofBytes(identityIn(folder)), kind.ordinal());
+    }
+
+    /** RocksDB draws it for each new database. */
+    private static byte[] identityIn(Path folder) {
+        try {
+            return Files.readAllBytes(folder.resolve("IDENTITY"));
+        } catch (IOException _) {
+            return ByteBuffer.allocate(Long.BYTES).putLong(System.nanoTime()).array();
+        }
+    }
 
     /** No bytes if there is none that can be used. */
-    public static byte[] in(Path folder) {
+    public byte[] read() {
         try {
-            return fileIn(folder).read().orElse(new byte[0]);
+            return file.read()
+                    .filter(saved ->
+                            saved.length >= Long.BYTES && ByteBuffer.wrap(saved).getLong() == owner)
+                    .map(saved -> Arrays.copyOfRange(saved, Long.BYTES, saved.length))
+                    .orElse(new byte[0]);
         } catch (DamagedFileException | StartupException _) {
             return new byte[0];
         }
     }
 
     /** Unless there is a shortage. */
-    public static void putIn(Path folder, byte[] place) {
+    public void write(byte[] place) {
         try {
-            fileIn(folder).write(place);
+            file.write(ByteBuffer.allocate(Long.BYTES + place.length)
+                    .putLong(owner)
+                    .put(place)
+                    .array());
         } catch (UncheckedIOException e) {
             if (Disk.hasFailed(e)) throw e;
         }
@@ -39,9 +74,5 @@ public final class AuditPlace {
 
     static void dropFrom(Path folder) throws IOException {
         Disk.deleteTree(folder.resolve(NAME));
-    }
-
-    private static CheckedFile fileIn(Path folder) {
-        return new CheckedFile(folder.resolve(NAME), 1);
     }
 }

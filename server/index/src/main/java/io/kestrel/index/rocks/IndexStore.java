@@ -9,7 +9,6 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -80,6 +79,11 @@ public interface IndexStore extends AutoCloseable {
         void close();
     }
 
+    interface Prover {
+        /** @param onProgress may throw to end it */
+        TableProof prove(Runnable onProgress);
+    }
+
     enum Cache {
         FILL,
         SPARE
@@ -129,8 +133,8 @@ public interface IndexStore extends AutoCloseable {
 
     Snapshot snapshot();
 
-    /** Each reads one of the present tables, and says whether its {@link TableProof} holds. Later tables are proved as they are made. */
-    default List<BooleanSupplier> tableProofs() {
+    /** Each reads one of the present tables. Later tables are proved as they are made. */
+    default List<Prover> tableProofs() {
         return List.of();
     }
 

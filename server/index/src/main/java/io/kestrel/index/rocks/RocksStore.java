@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.LiveFileMetaData;
@@ -42,6 +41,7 @@ public final class RocksStore implements IndexStore {
 
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final long UNCAPPED_BYTES_PER_SECOND = 1L << 30;
+    private static final int OPEN_FILES_OF_A_SCAN = 128;
 
     final Path folder;
     final RocksSettings settings;
@@ -75,21 +75,27 @@ public final class RocksStore implements IndexStore {
 
     /** For a check or a tool. It merges nothing, and any table that it writes costs the index an audit. */
     public RocksStore(Path folder, IndexOptions options) {
-        this(folder, options, false);
+        this(folder, options, false, RocksSettings.MOST_OPEN_FILES);
     }
 
     /** Changes nothing in the folder, whose manifest must have been found sound. */
     public static RocksStore readOnly(Path folder, IndexOptions options) {
-        return new RocksStore(folder, options, true);
+        return new RocksStore(folder, options, true, RocksSettings.MOST_OPEN_FILES);
     }
 
-    private RocksStore(Path folder, IndexOptions options, boolean readOnly) {
+    /** The same, beside an index in use, which needs the memory and the open files. */
+    static RocksStore forScans(Path folder) {
+        return new RocksStore(folder, IndexOptions.SMALL, true, OPEN_FILES_OF_A_SCAN);
+    }
+
+    private RocksStore(Path folder, IndexOptions options, boolean readOnly, int mostOpenFiles) {
         this.folder = folder;
         this.pendingReads = PendingReads.ofFilesIn(folder);
         this.settings = new RocksSettings(options);
         this.merges = new Merges(this, options);
         this.mergers = new MergeThreads(this, merges, options.threads(), options.fileBytes());
         settings.tell(merges);
+        settings.database.setMaxOpenFiles(mostOpenFiles);
         try {
             if (!readOnly) CheckedMark.dropIfOutdated(folder);
             rocks = readOnly ? connectToRead() : connect();
@@ -301,11 +307,14 @@ public final class RocksStore implements IndexStore {
     }
 
     @Override
-    public List<BooleanSupplier> tableProofs() {
+    public List<Prover> tableProofs() {
         return call(RocksDB::getLiveFilesMetaData).stream()
-                .<BooleanSupplier>map(
-                        table -> () -> TableProof.of(folder, table, () -> {}).holds()
-                                || Files.notExists(Path.of(folder.toString(), table.fileName())))
+                .<Prover>map(table -> onProgress -> {
+                    TableProof proof = TableProof.of(folder, table, onProgress);
+                    boolean isMergedAway =
+                            !proof.holds() && Files.notExists(Path.of(folder.toString(), table.fileName()));
+                    return isMergedAway ? new TableProof(true, proof.cuts()) : proof;
+                })
                 .toList();
     }
 

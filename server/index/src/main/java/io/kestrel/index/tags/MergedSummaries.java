@@ -3,6 +3,7 @@ package io.kestrel.index.tags;
 import io.kestrel.index.encoding.TypeCounts;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The sums of several runs' summaries. */
 final class MergedSummaries implements Summaries {
@@ -15,7 +16,11 @@ final class MergedSummaries implements Summaries {
 
     /** @param audits see {@link RunReader} */
     MergedSummaries(List<Run> runs, boolean audits) {
-        readers = runs.stream().map(run -> new RunReader(run, audits)).toArray(RunReader[]::new);
+        this(runs.stream().map(run -> new RunReader(run, audits)));
+    }
+
+    MergedSummaries(Stream<RunReader> ofRuns) {
+        readers = ofRuns.toArray(RunReader[]::new);
         open = readers.length;
         tied = open;
     }

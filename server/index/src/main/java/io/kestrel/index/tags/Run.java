@@ -95,6 +95,11 @@ final class Run {
         return partition;
     }
 
+    /** No name in that partition comes before it. */
+    byte[] fenceOf(int partition) {
+        return Fences.name(footer.fences(), partition);
+    }
+
     boolean canPrefetch() {
         return prefetcher != null;
     }
@@ -114,9 +119,8 @@ final class Run {
 
     /** Twice, since a bit that flips meanwhile would get a right checksum. */
     private byte[] pack(RunPartition partition) throws IOException {
-        byte[] packed = CountPacker.pack(new RunReader(this, List.of(partition), false));
-        if (!Arrays.equals(packed, CountPacker.pack(new RunReader(this, List.of(partition), false))))
-            throw Parity.flipped();
+        byte[] packed = CountPacker.pack(new RunReader(this, List.of(partition)));
+        if (!Arrays.equals(packed, CountPacker.pack(new RunReader(this, List.of(partition))))) throw Parity.flipped();
         return packed;
     }
 

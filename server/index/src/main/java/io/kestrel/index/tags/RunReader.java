@@ -7,11 +7,13 @@ import io.kestrel.index.tags.RunPartition.Part;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all entries of a {@link Run} from its file, and checks the checksums on the way. */
 final class RunReader implements Summaries {
     private final Run run;
     private final List<RunPartition> partitions;
+    private final int partitionsBefore;
     private final boolean audits;
     private byte[] blocks = {};
     private byte[] fences = {};
@@ -26,11 +28,24 @@ final class RunReader implements Summaries {
 
     /** @param audits whether it also checks that a look-up would come to each entry, and that what memory holds is what the file does */
     RunReader(Run run, boolean audits) {
-        this(run, run.partitions(), audits);
+        this(run, run.partitions(), 0, audits);
     }
 
-    /** An audit takes all partitions. */
-    RunReader(Run run, List<RunPartition> partitions, boolean audits) {
+    RunReader(Run run, List<RunPartition> partitions) {
+        this(run, partitions, 0, false);
+    }
+
+    /** Audits the whole of each partition that may hold a name from {@code from} through {@code to}, or through the end. */
+    static RunReader auditing(Run run, byte[] from, byte @Nullable [] to) {
+        List<RunPartition> all = run.partitions();
+        if (all.isEmpty()) return new RunReader(run, true);
+        int first = Arrays.equals(from, TagAudit.first()) ? 0 : run.partitionFor(from, from.length);
+        int end = to == null ? all.size() : run.partitionFor(to, to.length) + 1;
+        return new RunReader(run, all.subList(first, end), first, true);
+    }
+
+    private RunReader(Run run, List<RunPartition> partitions, int partitionsBefore, boolean audits) {
+        this.partitionsBefore = partitionsBefore;
         this.run = run;
         this.partitions = partitions;
         this.audits = audits;
@@ -78,7 +93,7 @@ final class RunReader implements Summaries {
         requireSameInMemory(next, Part.FILTER, filter);
         requireSameInMemory(next, Part.BLOCKS, blocks);
         if (next.held(Part.COUNTS) != null)
-            requireSameInMemory(next, Part.COUNTS, CountPacker.pack(new RunReader(run, List.of(next), false)));
+            requireSameInMemory(next, Part.COUNTS, CountPacker.pack(new RunReader(run, List.of(next))));
     }
 
     private void requireSameInMemory(RunPartition of, Part part, byte[] stored) {
@@ -96,7 +111,7 @@ final class RunReader implements Summaries {
         if (!PartitionFilter.mayHold(filter, PartitionFilter.hash(name, nameLength))) return false;
         return !isAnEnd
                 || (Fences.pieceFor(fences, 0, name, nameLength) == block
-                        && run.partitionFor(name, nameLength) == partition);
+                        && run.partitionFor(name, nameLength) == partitionsBefore + partition);
     }
 
     @Override

@@ -206,8 +206,18 @@ public final class TagSummaries implements DerivedStructure {
     }
 
     public TagAudit audit() {
+        return auditFrom(TagAudit.first());
+    }
+
+    public TagAudit auditFrom(byte[] name) {
+        try (TagAudit.Ranges ranges = auditInRanges()) {
+            return ranges.audit(name, null);
+        }
+    }
+
+    public TagAudit.Ranges auditInRanges() {
         Chain chain = directory.retain();
-        return new TagAudit(chain, directory.isOrigin(chain.start()), files, directory::onDamage);
+        return new TagAudit.Ranges(chain, directory.isOrigin(chain.start()), files, directory::onDamage);
     }
 
     /** The damaged files that have been found since the last call. The directory heals itself. */

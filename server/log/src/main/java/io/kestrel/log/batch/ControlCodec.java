@@ -114,7 +114,7 @@ public final class ControlCodec {
         return encode(List.of(new RuleAdded(rule)));
     }
 
-    static Rule decodeRule(byte[] bytes) {
+    public static Rule decodeRule(byte[] bytes) {
         return ((RuleAdded) decode(bytes, 0).getFirst()).rule();
     }
 

@@ -235,6 +235,8 @@ public final class Healing implements AutoCloseable {
         details.put("indexesCopied", incidents.indexesCopied.get());
         details.put("scrubPasses", incidents.scrubPasses.get());
         details.put("scrubbedBytes", incidents.scrubbedBytes.get());
+        if (watchers instanceof Watchers started && started.scrubber().auditProgress() instanceof String doing)
+            details.put("backgroundAudit", doing);
         details.put("reports", incidents.reports());
         return details;
     }

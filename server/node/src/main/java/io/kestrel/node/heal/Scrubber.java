@@ -49,7 +49,13 @@ final class Scrubber {
         this.indexer = indexer;
         this.incidents = incidents;
         mismatches = new KnownMismatches(incidents);
-        audit = new IndexAudit(log, consensus::durableIndex, mismatches);
+        audit = new IndexAudit(log, consensus::durableIndex, mismatches, IndexAudit.Saving.USUAL);
+    }
+
+    /** For any thread. Null unless the audit in the background is under way. */
+    @Nullable
+    String auditProgress() {
+        return audit.doing();
     }
 
     /** One pass over every checksum. Returns what it found wrong. */
@@ -76,7 +82,7 @@ final class Scrubber {
 
     /** Holds the index against the whole log, adding to {@code found}. Returns false if something got in the way. */
     boolean auditIndex(ReadThrottle throttle, List<String> found) {
-        try (var afresh = new IndexAudit(log, consensus::durableIndex, mismatches)) {
+        try (var afresh = new IndexAudit(log, consensus::durableIndex, mismatches, null)) {
             return checkSoundIndex(
                     open -> {
                         while (afresh.advance(open, throttle)) {}

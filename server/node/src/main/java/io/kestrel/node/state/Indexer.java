@@ -187,6 +187,11 @@ public final class Indexer implements IndexAudits, AutoCloseable {
         return audit instanceof FirstAudit begun ? begun.bytesRead() : 0;
     }
 
+    /** For an operator, such as "40% of the log". Null if there is no such audit. */
+    public @Nullable String auditProgress() {
+        return audit instanceof FirstAudit begun ? begun.progress() : null;
+    }
+
     public long rebuilds() {
         return rebuilds.get();
     }
@@ -280,7 +285,8 @@ public final class Indexer implements IndexAudits, AutoCloseable {
                 "The index in {} {}. It is audited before it answers.",
                 folder,
                 isDisputed ? "has differed from another voter's" : "has not been checked, as after an upgrade");
-        return unlessShort(() -> audit = new FirstAudit(open, applied, origin, isDisputed));
+        return unlessShort(
+                () -> audit = new FirstAudit(open, applied, origin, isDisputed, FirstAudit.Pace.ofThisProcess()));
     }
 
     private long goOnWith(FirstAudit begun, EventIndex open) {
@@ -353,6 +359,7 @@ public final class Indexer implements IndexAudits, AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        endAudit();
         reader.shutdown();
         indexed.withdraw();
         if (index instanceof EventIndex open) open.close();

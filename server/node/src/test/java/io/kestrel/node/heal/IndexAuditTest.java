@@ -43,7 +43,7 @@ class IndexAuditTest {
                 .resolve("log");
         try (var log = SegmentLog.open(logFolder, LogOptions.defaults());
                 var index = EventIndex.open(dir.resolve("index"), IndexOptions.TINY, () -> Long.MAX_VALUE);
-                var audit = new IndexAudit(log, () -> 0, new KnownMismatches(new Incidents()))) {
+                var audit = new IndexAudit(log, () -> 0, new KnownMismatches(new Incidents()), null)) {
             sellSeats(index);
             int steps = 0;
             while (audit.advance(index, _ -> {})) steps++;

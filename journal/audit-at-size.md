@@ -1,0 +1,51 @@
+# Auditing a long index
+
+## The problem
+
+The audit that an index needs after an upgrade or a dispute ran on one thread, at 0.15 to 0.6 million events a second.
+For 30 billion events that is up to two days, in which the node serves nothing. Only its pass over the index's entries
+could resume. The audit in the background takes weeks at that size and saved no place, so a node that restarts every
+fortnight never finished one.
+
+## The first audit: four stages of numbered parts
+
+`AuditStage` checks parts side by side and takes their results in order, so a saved place is always a prefix.
+
+| Stage | Cut at | What makes the seams safe |
+|---|---|---|
+| Proofs of the tables | Tables | |
+| Entries | Every 65,536th key of each table | All checks are sums. A range must begin where the last ended, and the files' state is compared again at the end. |
+| The log | The end of the batch that holds every 65,536th event | Each batch must chain, also across a seam. |
+| Tag summaries | Every eighth partition of each run | A range reads whole partitions, its neighbours' names included, so no entry escapes the checks of order and reach. |
+
+The log's digest is a sum, but not a free one: a type's code is the order of its first event, and the rules depend on
+every change before. A part takes the index's word for the codes, and notes the order in which it met them. The owner
+replays that into its own table, so a permuted table is still found. It also reads again the few batches that change
+rules. A list of those batches in the saved place would grow with the log, so the place holds the rules themselves. If
+they pass a 128th of the heap, the log's part is not saved.
+
+A place names RocksDB's identity of the index, the kind of audit, the checkpoint and the sweep's mark. The summaries'
+part also names the runs. A start that finds unknown tables deletes it, as before.
+
+A disputed index still gets a real look-up for each key. The tables' proofs would be cheaper, but a dispute says that
+something is wrong which the usual checks missed.
+
+## The background audit: pin the tables
+
+Flushes and sweeps go on beside it, and a sweep moves postings from one range of keys to another. So sums that were
+taken before and after a restart do not add up.
+
+- *Sum the live files as of a position.* It would need no old files. But closed keys, rows and rules have no position,
+  and each term's blocks would have to be read with its tail. That is another check, with other blind spots.
+- *Hard links to the tables,* in `index/audited`. They hold the same files that the snapshot held before, and the check
+  stays the same. This was chosen. An index of under a million events is not pinned.
+
+The links go when the entries have been read, when the disk fills, and when the index is opened unchecked. If a pinned
+table cannot be read, the audit begins again on the live ones, so damage to a file that no longer answers costs no
+rebuild. The log's digest is saved too, so a restart no longer makes the next audit read the whole log. The pace is
+unchanged: one thread, within `AuditBudget`. Its verdict marks nothing as checked.
+
+## Not done
+
+- A restart repeats the tables' proofs until the entries have all been read.
+- `kestrel verify`, and the audit after a failed comparison, run beside the buyers on one thread, and begin afresh.
