@@ -12,8 +12,8 @@ It covers [packed counts](packed-counts.md), [background work](background-work.m
 ## What was run
 
 Three voters at entry format 5, each with 16 MiB for its index, so that only some counts fitted. There were 110,000 fans, whose names were random, prefixes of each other, beyond ASCII, or up to 300 bytes longer.
-Six clients kept an exact model of their own fans, and chose a voter at random for each call. Bulk appends kept flushes and merges going, up to 2 million events. Under that load each voter was killed
-and started again: once plainly, once with random bytes in `tags-demand`, and twice as `e82adefd` and then as this build again.
+Six clients kept an exact model of their own fans, and chose a voter at random for each call. Bulk appends kept flushes and merges going, up to 2 million events. Under that load voters were killed
+and started again, one at a time: one plainly, one with random bytes in `tags-demand`, and two as `e82adefd` and then as this build again.
 
 | Compared with the model | Calls | Wrong |
 |---|--:|--:|
@@ -23,6 +23,10 @@ and started again: once plainly, once with random bytes in `tags-demand`, and tw
 | The latest event, just after a limit had cached the fan's counts | 17,417 | 0 |
 
 `kestrel verify` then found all three sound. This was one run, with no two clients on one fan, and no sums or rules.
+
+**The gateway's gate.** Eight bursts of 3,000 appends went to one follower over HTTP, each burst within a limit of 1,500 on one tag. Between 777 and 2,395 of each waited at the gate. In two the leader was killed,
+in one it was frozen, and in two half of the callers hung up during a short freeze. Every append was then sent again with its key. Each burst committed exactly 1,500, no final answer changed, no Refused append
+had been applied, and the node's bytes in flight did not grow.
 
 ## What was only read
 
@@ -56,4 +60,4 @@ and started again: once plainly, once with random bytes in `tags-demand`, and tw
 
 ## Not tried
 
-The gate and the client's "no" under faults, on real processes. A copied or disputed index with packed counts. A heap near its limit during the largest merge.
+The Java client's "no" under faults, and the gate through any protocol but HTTP. A copied or disputed index with packed counts. A heap near its limit during the largest merge.
