@@ -29,7 +29,7 @@ voters:
 
 # Further pods of the voters' set, with the same settings. One takes the place of a voter that stays silent.
 spares:
-  # Default: 1 beside five voters, and otherwise 0. Each needs a machine of its own.
+  # Each needs a machine of its own. Default: beside five voters, 1 in a new release, and in an upgrade as many as it has. Otherwise 0.
   count: null
   # 0 leaves every swap to `kestrel member replace`.
   replaceAfterSeconds: 300

@@ -12,10 +12,19 @@ app.kubernetes.io/component: {{ . }}
 {{- end }}
 {{- end }}
 
-{{/* How many pods of the voters' set start as spares. The scheduler spreads them and the voters as one group. */}}
+{{/*
+How many pods of the voters' set start as spares. The scheduler spreads them and the voters as one group. Unless it is told otherwise,
+a set that runs keeps its number: a further pod with no machine would hold up every update and drain, and the last pod may vote.
+*/}}
 {{- define "kestrel.spares" -}}
 {{- $voters := int .Values.voters.count }}
-{{- $count := int (kindIs "invalid" .Values.spares.count | ternary (eq $voters 5 | ternary 1 0) .Values.spares.count) }}
+{{- $count := 0 }}
+{{- if not (kindIs "invalid" (.Values.spares).count) }}
+  {{- $count = int .Values.spares.count }}
+{{- else if eq $voters 5 }}
+  {{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-voter" .Release.Name) }}
+  {{- $count = empty $running | ternary 1 (int (dig "metadata" "annotations" "kestrel/spares" 0 $running)) }}
+{{- end }}
 {{- if and $count (eq $voters 1) }}
   {{- fail "A cluster of one keeps its voter. Leave out spares.count." }}
 {{- end }}
@@ -30,7 +39,7 @@ app.kubernetes.io/component: {{ . }}
 id=$POD_NAME spare=
 {{- if eq .role "voter" }}
 case $POD_NAME in
-{{- range $pod, $id := .Values.spares.newIds }}
+{{- range $pod, $id := (.Values.spares).newIds }}
   {{- if not (hasPrefix (printf "%s-voter-" $.Release.Name) $pod) }}
     {{- fail (printf "spares.newIds names %s, which is no pod of this release." $pod) }}
   {{- end }}
@@ -63,7 +72,10 @@ esac
 {{- if eq .role "voter" }}
 - --voters={{ join "," $voters }}
 - --seal-dir=/run/kestrel/$(POD_NAME)
+{{- /* --reuse-values leaves out what an earlier chart did not have. */}}
+{{- if hasKey (.Values.spares | default dict) "replaceAfterSeconds" }}
 - --replace-after-seconds={{ int .Values.spares.replaceAfterSeconds }}
+{{- end }}
 {{- with .Values.leaderZone }}
 - --leader-zone={{ . }}
 {{- end }}

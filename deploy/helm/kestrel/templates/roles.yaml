@@ -8,6 +8,9 @@ kind: StatefulSet
 metadata:
   name: {{ .Release.Name }}-{{ $role }}
   labels: {{- include "kestrel.selector" . | nindent 4 }}
+  {{- if eq $role "voter" }}
+  annotations: {kestrel/spares: {{ include "kestrel.spares" . | quote }}}
+  {{- end }}
 spec:
   replicas: {{ add $group.count (eq $role "voter" | ternary (include "kestrel.spares" .) 0) }}
   serviceName: {{ .Release.Name }}-nodes

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.kestrel.lab.tools.Programs;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What the Helm chart renders, for the release {@code tickets} in the namespace {@code shop}. */
 record Chart(String yaml, List<JsonNode> resources) {
@@ -12,9 +13,10 @@ record Chart(String yaml, List<JsonNode> resources) {
     static final String SECURE = "image=kestrel:1,tls.secretName=tickets-tls,tokens.secretName=tickets-tokens";
 
     /** @param values as {@code --set} takes them */
-    static Chart with(String values) throws IOException {
-        String yaml =
-                Programs.run(Guide.ROOT, "helm", "template", "tickets", PATH, "--namespace=shop", "--set", values);
+    static Chart with(String values, String... options) throws IOException {
+        Stream<String> command = Stream.of("helm", "template", "tickets", PATH, "--namespace=shop", "--set", values);
+        String yaml = Programs.run(
+                Guide.ROOT, Stream.concat(command, Stream.of(options)).toArray(String[]::new));
         return new Chart(
                 yaml,
                 new YAMLMapper()

@@ -94,6 +94,28 @@ class HelmChartTest extends RealProcessTest {
         assertThat(spread.path("whenUnsatisfiable").asText()).isEqualTo("DoNotSchedule");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "{} | idle=false | 5",
+                "{} | spares=null | 5",
+                "{} | spares.count=1 | 6",
+                "{'kestrel/spares':'1'} | idle=false | 6"
+            })
+    void anUpgradeNeitherAddsNorDropsASpareUnasked(String annotations, String value, int pods) throws IOException {
+        try (var kubernetes = new StandInKubernetes(annotations)) {
+            Chart chart = Chart.with(Chart.SECURE + "," + value, kubernetes.upgradeOptions(dir));
+
+            assertThat(chart.spec("StatefulSet", "tickets-voter")
+                            .path("replicas")
+                            .asInt())
+                    .isEqualTo(pods);
+            assertThat(chart.yaml()).contains("{kestrel/spares: \"%d\"}".formatted(pods - 5));
+        }
+    }
+
     private String validate(String yaml, String version) throws IOException {
         Files.writeString(dir.resolve("all.yaml"), yaml);
         return Programs.run(dir, "kubernetes-validate", "--strict", "-k", version, "all.yaml");
