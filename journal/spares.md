@@ -23,8 +23,8 @@ replica's folder becomes a voter's (`SpareFolder`, `Invitation`), and two notes 
 | Who remembers a swap | The spare, which repeats the command | Its old disk would ask again after the swap was called off. |
 | | Nobody: the next leader decides anew | If the old voter returns meanwhile, the spare is left as neither replica nor voter. |
 | | **A note in the swap's first barrier, and in checkpoints** | Chosen. So spares need entry format 6: `e82adefd` would drop the notes from its checkpoints. |
-| A spare whose swap is called off | It becomes a replica again | Its log may by then hold entries that never commit. Not built. |
-| | **It stays `joining`,** as the last choice | Chosen. It falls behind until its folder is emptied. |
+| A spare whose swap is called off | It stays `joining`, as the last choice | Built first. It served nothing, and fell behind until its folder was emptied. |
+| | **It becomes a replica again** | Chosen after [an independent check](check-of-spares.md). A replica already sets aside entries that never committed. |
 | Which disks hold a swap back among five | Those that the leader replaced | The proof does not care who removed a voter. |
 | | **Every former voter's** | Chosen, and checked again just before the joint entry, since an operator's change can overtake a swap. |
 | Counting silence | The leader alone | Each change of leader would start the five minutes again. |

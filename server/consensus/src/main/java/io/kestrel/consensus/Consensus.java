@@ -259,6 +259,11 @@ public interface Consensus extends AutoCloseable {
         return false;
     }
 
+    /** Whether this node has a voter's folder, and has read a log that does not count it among the voters. Also once it is closed. */
+    default boolean isOutsider() {
+        return false;
+    }
+
     /** Those that serve as read replicas. Only a voter knows them. */
     default List<Member> readySpares() {
         return List.of();

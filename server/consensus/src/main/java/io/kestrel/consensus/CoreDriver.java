@@ -160,6 +160,14 @@ final class CoreDriver {
         return steps.ask(() -> core != null && core.isAdding(node));
     }
 
+    boolean hasNoUseFor(String spare) {
+        return steps.ask(() -> core != null && core.hasNoUseFor(spare));
+    }
+
+    boolean isOutsider() {
+        return steps.ask(() -> core != null && core.isOutsider());
+    }
+
     SwapStatus swapStatus() {
         return steps.ask(() -> core == null ? SwapStatus.NONE : core.swapStatus());
     }

@@ -76,6 +76,7 @@ public final class SpareCall {
         SpareWire.Answer.Builder out = SpareWire.Answer.newBuilder();
         return switch (answer) {
             case SpareAnswer.Noted _ -> out.build();
+            case SpareAnswer.Unneeded _ -> out.setUnneeded(true).build();
             case SpareAnswer.Unusable(String reason) -> out.setObjection(reason).build();
             case SpareAnswer.Invited(Invitation invitation) ->
                 out.setInvitation(SpareWire.Invitation.newBuilder()
@@ -97,6 +98,7 @@ public final class SpareCall {
     private static SpareAnswer fromWire(SpareWire.Answer answer) {
         return switch (answer.getOutcomeCase()) {
             case OUTCOME_NOT_SET -> new SpareAnswer.Noted();
+            case UNNEEDED -> new SpareAnswer.Unneeded();
             case OBJECTION -> new SpareAnswer.Unusable(answer.getObjection());
             case INVITATION -> new SpareAnswer.Invited(fromWire(answer.getInvitation()));
         };

@@ -33,8 +33,9 @@ record SpareOffers(VoterContext context, DataFolder folder, SegmentLog log, Raft
         String objection = votesAlready ? null : objectionTo(spare, theirs, voters);
         context.spares().note(spare, objection);
         if (objection != null) return new SpareAnswer.Unusable(objection);
-        boolean isWanted = spare.state() != Spare.State.JOINING && (votesAlready || driver.isAdding(spare.id()));
-        return isWanted && raft.durableIndex() > 0
+        if (spare.state() == Spare.State.JOINING)
+            return driver.hasNoUseFor(spare.id()) ? new SpareAnswer.Unneeded() : new SpareAnswer.Noted();
+        return (votesAlready || driver.isAdding(spare.id())) && raft.durableIndex() > 0
                 ? new SpareAnswer.Invited(invitation(votesAlready))
                 : new SpareAnswer.Noted();
     }

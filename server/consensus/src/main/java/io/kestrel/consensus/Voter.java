@@ -413,6 +413,11 @@ final class Voter implements Consensus {
     }
 
     @Override
+    public boolean isOutsider() {
+        return ticker.driver().isOutsider();
+    }
+
+    @Override
     public List<Member> readySpares() {
         return spareReport().ready();
     }

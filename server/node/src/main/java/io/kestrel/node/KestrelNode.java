@@ -44,7 +44,9 @@ public final class KestrelNode implements AutoCloseable {
         Consensus open(ConsensusOptions options, SegmentLog log, PeerNetwork network, Consumer<Throwable> onFatal);
     }
 
-    /** Changes once, when a spare becomes a voter. */
+    private final NodeConfig asGiven;
+
+    /** Differs from that only while a spare has a voter's folder. */
     private volatile NodeConfig config;
 
     private final Ordering ordering;
@@ -69,10 +71,11 @@ public final class KestrelNode implements AutoCloseable {
     }
 
     private KestrelNode(NodeConfig given, Ordering ordering) {
-        this.config = SpareFolder.roleOf(given).withOnFatal(failure -> {
+        asGiven = given.withOnFatal(failure -> {
             if (HeapTooSmallException.behind(failure) instanceof HeapTooSmallException small) standDown(small);
             else given.onFatal().accept(failure);
         });
+        config = SpareFolder.roleOf(asGiven);
         this.ordering = ordering;
         incomingIndex = new IncomingIndex(config);
         FormatFile.inspect(config.folder(), config.peer().versions().newestFormat());
@@ -183,6 +186,8 @@ public final class KestrelNode implements AutoCloseable {
             if (cause instanceof Restart.SetAside) incidents.suffixSetAside();
             if (cause instanceof Restart.Invited(Invitation invitation))
                 config = DiskFullRetry.awaitFor(config.folder(), () -> SpareFolder.join(config, invitation));
+            if (cause instanceof Restart.Unneeded)
+                config = DiskFullRetry.awaitFor(config.folder(), () -> SpareFolder.leave(asGiven, runtime.consensus()));
             runtime = assemble(cause.after(runtime.consensus()));
         } catch (RuntimeException failure) {
             config.onFatal().accept(failure);

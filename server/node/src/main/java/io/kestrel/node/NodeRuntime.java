@@ -247,7 +247,8 @@ final class NodeRuntime implements AutoCloseable {
                         consensus,
                         state,
                         healing::isBackedByAMajority,
-                        invitation -> restart.accept(new Restart.Invited(invitation))))
+                        invitation -> restart.accept(new Restart.Invited(invitation)),
+                        () -> restart.accept(new Restart.Unneeded())))
                 : null;
         var clockSkew = new ClockSkewMonitor(config.clock(), bootHead.timestampMillis());
         var dealing = new Dealer.Host(consensus, state, workers);

@@ -50,6 +50,9 @@ sealed interface Restart {
     /** A spare is to go on as a voter. */
     record Invited(Invitation invitation) implements Restart {}
 
+    /** A spare has a voter's folder in vain, and is to go on as a read replica. */
+    record Unneeded() implements Restart {}
+
     /** The voter needs a new boot id, and nothing else. */
     record Forfeited() implements Restart {}
 }

@@ -9,13 +9,19 @@ import io.kestrel.consensus.Invitation;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.log.SegmentLog;
+import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.log.batch.LogEntry;
+import io.kestrel.model.Event;
 import io.kestrel.model.Member;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.Vouch;
 import io.kestrel.node.api.PeerServices;
+import io.kestrel.node.config.NodeSize;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,17 +220,21 @@ class SpareTest {
         awaitVoting(SPARE);
     }
 
+    private void writeVotersFilesTo(Path folder) {
+        DataFolder voter = DataFolder.inspect(nodes.disk("n1"), "test", "n1");
+        Identity founder = Objects.requireNonNull(voter.identity());
+        var at = new Fingerprint(0, 0, ChainHead.EMPTY);
+        new Invitation(founder.history(), founder.founders(), null, voter.lastCheckpoint(), at, false)
+                .writeTo(DataFolder.inspect(folder, "test", SPARE), "test", SPARE);
+    }
+
     @Test
     void aCrashAfterAnyOfTheVotersFilesLeavesASpare() throws IOException {
         foundWithASpare();
         nodes.stop(SPARE);
         Path before = nodes.disk(SPARE);
         Path joined = nodes.copyDisk(SPARE);
-        DataFolder voter = DataFolder.inspect(nodes.disk("n1"), "test", "n1");
-        Identity founder = Objects.requireNonNull(voter.identity());
-        var at = new Fingerprint(0, 0, ChainHead.EMPTY);
-        new Invitation(founder.history(), founder.founders(), null, voter.lastCheckpoint(), at, false)
-                .writeTo(DataFolder.inspect(joined, "test", SPARE), "test", SPARE);
+        writeVotersFilesTo(joined);
         List<String> files =
                 List.of("identity", "vote", "vote-copy", "log/owner", "log/owned", "checkpoint-a", "checkpoint-b");
 
@@ -304,6 +314,119 @@ class SpareTest {
                 .join());
         nodes.stop(SPARE);
         assertThatItCounts("s5");
+    }
+
+    @Test
+    void itIsAReadReplicaAgainOnceItsAdditionHasBeenCalledOff() {
+        foundWithASpare();
+        nodes.addVoter("n5");
+        nodes.stop("n5");
+
+        // By then it has been confirmed, and has a vote and a seal.
+        await(() -> nodes.node("n1")
+                .administration()
+                .addVoter(SPARE, nodes.address(SPARE))
+                .handle((_, failure) -> String.valueOf(failure).contains("It is called off"))
+                .join());
+        nodes.sellThrough("n1", "seat:later");
+
+        awaitServingAsASpare(21);
+        assertThat(detail(SPARE, "indexRebuilds")).isZero();
+        await(() -> askToReplace("n5", SPARE)
+                .handle((_, failure) -> failure == null)
+                .join());
+        awaitVoting(SPARE);
+        nodes.stop("n2");
+        nodes.sellThrough(SPARE, "seat:last");
+    }
+
+    private void awaitServingAsASpare(long head) {
+        await(() -> nodes.status(SPARE) instanceof NodeStatus own
+                && own.role() == NodeStatus.Role.REPLICA
+                && own.ready()
+                && own.head().value() == head);
+    }
+
+    @Test
+    void onItsWayBackItSetsAsideASaleThatNeverCommitted() throws IOException {
+        foundWithASpare();
+        awaitServingAsASpare(20);
+        nodes.stop(SPARE);
+        writeVotersFilesTo(nodes.disk(SPARE));
+        Files.delete(nodes.disk(SPARE).resolve("replica"));
+        storeAnUncommittedSaleOf("seat:free");
+        nodes.sellThrough("n1", "seat:later");
+
+        nodes.startSpare(SPARE);
+
+        awaitServingAsASpare(21);
+        assertThatItVotesWithoutThatSale();
+    }
+
+    /** Its log may be on a volume of its own. */
+    @Test
+    void soDoesAVoterWhoseOtherFilesHaveGoneBackToASpares() throws IOException {
+        foundWithASpare();
+        Path record = nodes.disk(SPARE).resolve("replica");
+        byte[] asASpare = Files.readAllBytes(record);
+        replaceN3();
+        nodes.stop(SPARE);
+        storeAnUncommittedSaleOf("seat:free");
+        for (String name : List.of("identity", "vote", "vote-copy", "checkpoint-a", "checkpoint-b"))
+            Files.delete(nodes.disk(SPARE).resolve(name));
+        Files.write(record, asASpare);
+        nodes.sellThrough("n1", "seat:later");
+
+        nodes.startSpare(SPARE);
+
+        assertThatItVotesWithoutThatSale();
+    }
+
+    private void storeAnUncommittedSaleOf(String seat) {
+        try (SegmentLog log = SegmentLog.open(
+                nodes.disk(SPARE).resolve("log"), NodeSize.tiny().log())) {
+            long term = log.termAt(log.lastIndex());
+            var sale = EncodedAppend.of(seat, List.of(Event.of("Sold", seat)));
+            Batch batch = Batch.seal(log.head(), term, log.head().timestampMillis() + 1, List.of(sale));
+            log.append(List.of(new LogEntry(log.lastIndex() + 1, term, LogEntry.Kind.BATCH, batch.bytes())));
+        }
+    }
+
+    private void assertThatItVotesWithoutThatSale() {
+        await(() -> askToReplace("n3", SPARE)
+                .handle((_, failure) -> failure == null)
+                .join());
+        awaitVoting(SPARE);
+        nodes.stop("n2");
+        nodes.sellThrough(SPARE, "seat:free");
+        await(() -> nodes.status(SPARE).head().value() == 22);
+        assertThat(nodes.node(SPARE).state().log().head())
+                .isEqualTo(nodes.node("n1").state().log().head());
+    }
+
+    @Test
+    void itJoinsARestoredClusterAlsoFromAnEmptyDisk() throws IOException {
+        foundWithASpare();
+        List<Batch> backup = List.of(nodes.node("n1").state().applied().batchAt(1));
+        replaceN3();
+        List.of(SPARE, "n1", "n2").forEach(nodes::stop);
+        nodes.restoreAll(backup);
+
+        for (String disk : List.of("first", "second")) {
+            nodes.mount(SPARE, nodes.disk("n1").resolveSibling(disk));
+            nodes.startSpare(SPARE);
+            await(() -> askToReplace("n3", SPARE)
+                    .handle((_, failure) -> failure == null)
+                    .join());
+            awaitVoting(SPARE);
+            nodes.sellThrough(SPARE, "seat:" + disk);
+            assertThat(nodes.status(SPARE).ancestors())
+                    .isEqualTo(nodes.status("n1").ancestors());
+            nodes.stop(SPARE);
+        }
+
+        nodes.startSpare(SPARE);
+        assertThatItCounts(SPARE);
     }
 
     @Test

@@ -201,6 +201,8 @@ public final class MembershipChange {
             tryLater(id + " stopped answering while it was catching up; add it again");
         } else if (response != null && response.health() == Health.STALLED) {
             tryLater(id + "'s disk is stalled, full or damaged");
+        } else if (command.unasked && leader.followers.recent(command.replaced) != null) {
+            tryLater(command.replaced + " answers again");
         } else if (leader.followers.isFit(id, fit -> fit.durableIndex() >= index) && isTurnFree.getAsBoolean()) {
             awaitsNewcomer = false;
             next(() -> {});

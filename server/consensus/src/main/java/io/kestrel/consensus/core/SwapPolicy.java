@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when a spare takes a voter's place, and which. It only asks for the {@link MembershipChange} that an operator could ask
  * for, so a wrong guess about who is dead costs a spare, and never a sale.
  *
- * <p>A swap's first entry names both nodes. Whoever leads afterwards finishes it, even if the old voter has returned: the spare has
- * stopped being a read replica by then.
+ * <p>A swap's first entry names both nodes. Whoever leads afterwards finishes it. But one that no operator asked for is called off
+ * once the old voter answers again, since a voter that is replaced never votes again.
  */
 final class SwapPolicy {
     private static final int LOOKS_PER_TIMEOUT = 4;
@@ -56,7 +56,22 @@ final class SwapPolicy {
         nextLookNanos = env.now() + env.electionTimeoutNanos() / LOOKS_PER_TIMEOUT;
         silence.look(hasLeader, office);
         if (office == null) begunNanos.clear();
-        else if (mayBegin(office)) choose(office).ifPresent(command -> begin(office, command));
+        else if (mayBegin(office) && !callsOneOff(office)) choose(office).ifPresent(command -> begin(office, command));
+    }
+
+    private boolean callsOneOff(Leader office) {
+        for (Map.Entry<String, Swap> each : unfinished().entrySet()) {
+            Swap swap = each.getValue();
+            if (!swap.unasked() || silence.silentNanos().containsKey(swap.replaced())) continue;
+            say("%s calls off the swap with %s, since %s is back".formatted(env.id(), each.getKey(), swap.replaced()));
+            changes.begin(office, new Command(Kind.REMOVE, each.getKey(), ""), _ -> restBeforeTheNext());
+            return true;
+        }
+        return false;
+    }
+
+    private void restBeforeTheNext() {
+        nextTryNanos = env.now() + env.electionTimeoutNanos();
     }
 
     SwapStatus status() {
@@ -75,6 +90,7 @@ final class SwapPolicy {
 
     private Optional<Command> choose(Leader office) {
         Map<String, Swap> unfinished = unfinished();
+        begunNanos.keySet().removeIf(begun -> !unfinished.containsKey(begun.spare()));
         unfinished.forEach((spare, swap) -> begunNanos.putIfAbsent(new Begun(spare, swap.replaced()), env.now()));
         List<Spare> spares = env.node().spares().stream()
                 .filter(spare ->
@@ -135,7 +151,7 @@ final class SwapPolicy {
         String swap = "%s by the spare %s".formatted(command.replaced(), command.id());
         say("%s replaces %s%s".formatted(env.id(), swap, command.unasked() ? ", since it has been silent" : ""));
         changes.begin(office, command, result -> {
-            nextTryNanos = env.now() + env.electionTimeoutNanos();
+            restBeforeTheNext();
             if (result instanceof Completion.Succeeded) say("%s has replaced %s".formatted(env.id(), swap));
         });
     }
@@ -146,7 +162,8 @@ final class SwapPolicy {
         lastSaid = message;
     }
 
-    private Map<String, Swap> unfinished() {
+    /** By spare. */
+    Map<String, Swap> unfinished() {
         Map<String, Swap> swaps =
                 env.node().membershipNotes().unfinishedAmong(env.raft().voters());
         swaps.keySet().removeIf(env.node()::hasVoted);

@@ -5,6 +5,7 @@ import static io.kestrel.model.Invariants.check;
 import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.consensus.rejoin.Standing;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,20 @@ public final class VoterCore {
     /** Whether this node leads, and sends that one its log in order to add it. */
     public boolean isAdding(String node) {
         return leader() instanceof Leader leader && leader.followers.isLearner(node);
+    }
+
+    /** Whether this node is confirmed, has a leader, and knows of nothing for which that spare should keep a voter's folder. */
+    public boolean hasNoUseFor(String spare) {
+        return timer.leader() != null
+                && env.rejoin().standing() == Standing.CONFIRMED
+                && !env.raft().voters().contains(spare)
+                && !isAdding(spare)
+                && !swaps.unfinished().containsKey(spare);
+    }
+
+    /** Whether its own log does not count this node among the voters, and never has. No acknowledgement of its has counted then. */
+    public boolean isOutsider() {
+        return !env.node().hasVoted(env.id()) && !env.raft().voters().contains(env.id());
     }
 
     public SwapStatus swapStatus() {

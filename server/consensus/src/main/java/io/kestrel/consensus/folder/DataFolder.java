@@ -199,6 +199,15 @@ public final class DataFolder {
                 && folder.voteAsFound().term() == 0;
     }
 
+    /**
+     * Makes a stopped node's folder such a one again. The mark comes first: with it the node counts for no more than an empty disk,
+     * which has forgotten its votes too.
+     */
+    public void forgetPromises() {
+        setLostData(true);
+        saveVote(Vote.NONE);
+    }
+
     /** Removes the files of such a folder. The identity goes last, so that this can be repeated. */
     public static void undoJoining(Path directory) {
         check(hasOnlyBegunToJoin(directory), "a voter's promises cannot be undone");

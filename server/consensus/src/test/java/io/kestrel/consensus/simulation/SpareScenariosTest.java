@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A spare takes a voter's place. Times are simulated, and the checker sees every step. */
 class SpareScenariosTest {
@@ -256,8 +257,45 @@ class SpareScenariosTest {
         spare.start();
         cluster.runFor(2 * REPLACE_AFTER_MILLIS);
         assertThat(voters()).doesNotContain(spare.id);
+        assertThat(spare.runsAsReplica).isTrue();
 
         awaitSwap(killAFollower(), spare);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterThatReturnsBeforeItsSwapIsDoneStays(boolean spareIsAway) {
+        Machine spare = cluster.newSpare();
+        Machine silent = killAFollower();
+        awaitJoining(spare);
+        if (spareIsAway) spare.kill();
+        else spare.cannotServe = true;
+
+        silent.start();
+        cluster.runFor(1_000);
+        spare.cure();
+        spare.start();
+        cluster.runFor(2 * REPLACE_AFTER_MILLIS);
+
+        assertThat(voters()).contains(silent.id).doesNotContain(spare.id);
+        assertThat(spare.runsAsReplica).isTrue();
+        silent.kill();
+        assertThat(awaitSwap(silent, spare)).isGreaterThanOrEqualTo(REPLACE_AFTER_MILLIS);
+    }
+
+    @Test
+    void aSpareThatIsBeingAddedBesideTheVotersKeepsItsFolderMeanwhile() {
+        Machine spare = cluster.newSpare();
+        cluster.runFor(200);
+        cluster.ask(cluster.leader(), MembershipChange.Kind.ADD, spare.id);
+        awaitJoining(spare);
+        spare.cannotServe = true;
+
+        cluster.runFor(1_000);
+        spare.cure();
+
+        cluster.await("it to vote", 1_000, () -> voters().contains(spare.id));
+        assertThat(cluster.countNotes("read replica again")).isZero();
     }
 
     @Test
@@ -270,6 +308,108 @@ class SpareScenariosTest {
         first.kill();
 
         awaitSwap(dead, second);
+        cluster.runFor(200);
+        assertThat(ask(MembershipChange.Kind.TRANSFER, second)).isEqualTo(Completion.DONE);
+        first.start();
+        cluster.await("it to be a read replica again", 1_000, () -> first.runsAsReplica);
+    }
+
+    @Test
+    void butOnlyAfterItsTimeAndItsSwapIsFinishedIfNoOtherIsThere() {
+        Machine first = cluster.newSpare();
+        Machine dead = killAFollower();
+        awaitJoining(first);
+        first.kill();
+        cluster.replaceAfterNanos = 20_000 * Scheduler.MILLISECOND;
+        Machine second = cluster.newSpare();
+
+        cluster.runFor(19_000);
+        assertThat(second.runsAsReplica).isTrue();
+        second.kill();
+        cluster.runFor(30_000);
+        first.start();
+
+        awaitSwap(dead, first);
+    }
+
+    @Test
+    void theVoterThatHasBeenSilentLongestGoesFirstAndAlone() {
+        cluster = of(1, 5);
+        Machine longest = cluster.followers().getLast();
+        longest.kill();
+        cluster.runFor(1_000);
+        Machine other = killAFollower();
+        cluster.runFor(2 * REPLACE_AFTER_MILLIS);
+        assertThat(aFollower().running().core.swapStatus().silentNanos()).containsOnlyKeys(longest.id, other.id);
+        Machine first = cluster.newSpare();
+        awaitJoining(first);
+        first.cannotServe = true;
+        Machine second = cluster.newSpare();
+
+        cluster.runFor(1_000);
+        first.cure();
+
+        awaitSwap(longest, first);
+        assertThat(second.runsAsReplica).isTrue();
+    }
+
+    @Test
+    void withNoSpareInItsZoneTheEmptiestZoneComesFirst() {
+        Machine crowded = cluster.newSpare();
+        Machine apart = cluster.newSpare();
+        cluster.machines.forEach(machine -> machine.zone = "zone of " + machine.id);
+        crowded.zone = cluster.leader().zone;
+
+        awaitSwap(killAFollower(), apart);
+    }
+
+    @Test
+    void aSpareKeepsItsVotersFolderWhileItsSwapIsOnAndOnceItVotes() {
+        Machine spare = cluster.newSpare();
+        Machine dead = killAFollower();
+        awaitJoining(spare);
+        cluster.network.cut(spare, cluster.leader());
+        cluster.runFor(1_000);
+        cluster.network.mend();
+        awaitSwap(dead, spare);
+        cluster.runFor(200);
+        assertThat(cluster.countNotes("read replica again")).isZero();
+        assertThat(cluster.leader().running().core.hasNoUseFor(spare.id)).isFalse();
+
+        spare.kill();
+        spare.start();
+
+        assertThat(spare.running().core.isOutsider())
+                .as("before it has applied anything")
+                .isFalse();
+    }
+
+    @Test
+    void aVoterThatIsCutOffSendsNoSpareBack() {
+        Machine voter = aFollower();
+        assertThat(voter.running().core.hasNoUseFor("s9")).isTrue();
+
+        cluster.network.isolate(voter);
+        cluster.runFor(1_000);
+
+        assertThat(voter.running().core.hasNoUseFor("s9")).isFalse();
+    }
+
+    @Test
+    void anUndeclaredDiskDoesNotHoldBackTheEndOfAnOperatorsSwap() {
+        cluster = of(1, 5);
+        Machine first = cluster.newSpare();
+        awaitSwap(killAFollower(), first);
+        Machine second = cluster.newSpare();
+        cluster.runFor(200);
+        Machine leader = cluster.leader();
+        Machine old = aFollower();
+        cluster.askToReplace(leader, old.id, second.id);
+        awaitJoining(second);
+
+        leader.kill();
+
+        awaitSwap(old, second);
     }
 
     @Test

@@ -16,7 +16,25 @@ record StandInSpare(Machine machine, SimulatedCluster cluster) {
             offer(isReady ? Spare.State.READY : Spare.State.CATCHING_UP);
         } else if (machine.process instanceof NodeProcess own && !own.hasVoted(machine.id)) {
             offer(Spare.State.JOINING);
+            leaveIfUnneeded(own);
         }
+    }
+
+    /** The answers take a while, in which a leader may add it after all. Its log stays, with whatever never committed. */
+    private void leaveIfUnneeded(NodeProcess own) {
+        List<NodeProcess> answering = reachable().stream()
+                .filter(other -> own.raft.voters().contains(other.machine.id) && !other.core.isRemoved())
+                .filter(other -> cluster.random.nextInt(10) > 0 || cluster.network.unreliability == 0)
+                .toList();
+        if (answering.isEmpty() || !answering.stream().allMatch(other -> other.core.hasNoUseFor(machine.id))) return;
+        cluster.time.after(cluster.random.nextLong(TURN_NANOS), () -> {
+            if (!own.equals(machine.process) || !own.core.isOutsider()) return;
+            cluster.note(machine.id + " is a read replica again");
+            machine.kill();
+            machine.seal = null;
+            machine.disk = Disk.ofASpare(machine.disk.log());
+            machine.start();
+        });
     }
 
     /** Returns whether it has a parent. */

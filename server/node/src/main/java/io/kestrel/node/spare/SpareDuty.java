@@ -26,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Offers a spare to the voters, until it is one.
  *
  * <pre>
- * CATCHING_UP <-> READY     as any read replica
- * READY        -> JOINING   the leader has invited it, and a majority of the voters has its log. The node starts again as a voter.
- * CATCHING_UP  -> JOINING   it is among the voters already, so its disk has gone back or been emptied
+ * CATCHING_UP <-> READY         as any read replica
+ * READY        -> JOINING       the leader has invited it, and a majority of the voters has its log. It starts again as a voter.
+ * CATCHING_UP  -> JOINING       it is among the voters already, so its disk has gone back or been emptied
+ * JOINING      -> CATCHING_UP   no voter that answers has a use for it, so its swap was called off or overtaken
  * </pre>
  *
  * It stores nothing. After a crash the folder is a spare's or a voter's, and the leader still knows of the swap.
@@ -45,6 +46,7 @@ public final class SpareDuty implements AutoCloseable {
     private final LocalState state;
     private final BooleanSupplier isBackedByAMajority;
     private final Consumer<Invitation> join;
+    private final Runnable leave;
     private final Loop loop;
     private volatile @Nullable String objection;
 
@@ -57,6 +59,7 @@ public final class SpareDuty implements AutoCloseable {
     /**
      * @param isBackedByAMajority asks the voters whether they have this log, and blocks
      * @param join asks for the node's runtime to be replaced by a voter's, and does not block
+     * @param leave the same, by a read replica's
      */
     public SpareDuty(
             NodeConfig config,
@@ -64,13 +67,15 @@ public final class SpareDuty implements AutoCloseable {
             Consensus consensus,
             LocalState state,
             BooleanSupplier isBackedByAMajority,
-            Consumer<Invitation> join) {
+            Consumer<Invitation> join,
+            Runnable leave) {
         this.config = config;
         this.network = network;
         this.consensus = consensus;
         this.state = state;
         this.isBackedByAMajority = isBackedByAMajority;
         this.join = join;
+        this.leave = leave;
         loop = new Loop("spare", this::turn, config.onFatal());
     }
 
@@ -92,7 +97,7 @@ public final class SpareDuty implements AutoCloseable {
     private long turn() {
         if (!(consensus instanceof ReadReplica replica)) {
             // An offer from a voter would pass for a sign of life, and one from a former voter is of no use.
-            if (!consensus.hasVoted()) offer(voters(), Spare.State.JOINING);
+            if (!consensus.hasVoted() && isUnneeded() && consensus.isOutsider()) leave.run();
             return BETWEEN_OFFERS_NANOS;
         }
         Stream<String> addresses =
@@ -113,6 +118,12 @@ public final class SpareDuty implements AutoCloseable {
         if (newest != null) acceptable(newest).ifPresent(join);
         earlier = newest;
         return BETWEEN_OFFERS_NANOS;
+    }
+
+    /** One voter's word would not do: it may not have heard of the swap yet. */
+    private boolean isUnneeded() {
+        List<SpareAnswer> answers = offer(voters(), Spare.State.JOINING);
+        return !answers.isEmpty() && answers.stream().allMatch(SpareAnswer.Unneeded.class::isInstance);
     }
 
     private Optional<Invitation> acceptable(Invitation newest) {

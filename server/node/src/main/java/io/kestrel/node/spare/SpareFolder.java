@@ -1,16 +1,18 @@
 package io.kestrel.node.spare;
 
+import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.Invitation;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.node.config.NodeConfig;
 import io.kestrel.node.tree.ReplicaFile;
+import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A spare keeps its command line for good, so its folder says what it is. The voter's files are written first, and removing the
- * read replica's is the one step that makes it a voter.
+ * read replica's is the one step that makes it a voter. Writing that file again is the one step back.
  */
 public final class SpareFolder {
     private static final Logger LOG = LoggerFactory.getLogger(SpareFolder.class);
@@ -40,5 +42,25 @@ public final class SpareFolder {
         replica.remove();
         LOG.info("The spare {} joins the voters with its log, and counts once a leader has confirmed it.", spare.id());
         return spare.asVoter();
+    }
+
+    /**
+     * The way back, on the same terms. A wrong word loses nothing, since a spare only ever joins as one that has lost data. The log
+     * stays whole: a read replica serves none of it until a parent has shown the same, and sets aside what never committed.
+     *
+     * @param closed what has run on the folder
+     */
+    public static NodeConfig leave(NodeConfig spare, Consensus closed) {
+        if (!closed.isOutsider()) return spare.asVoter();
+        if (ReplicaFile.isOfAVoter(spare.folder())) {
+            DataFolder.inspect(spare.folder(), spare.peer().cluster(), spare.id())
+                    .forgetPromises();
+            // Or it would prove the disk old when the spare next joins.
+            spare.consensus().seals().removeSealsOf(spare.folder());
+            ReplicaFile.writeAgain(spare, Objects.requireNonNull(closed.history()), closed.members(), closed.lineage());
+        }
+        undoUnfinishedJoining(spare);
+        LOG.info("No swap wants the spare {} any more. It goes on as a read replica.", spare.id());
+        return spare;
     }
 }

@@ -105,6 +105,11 @@ public final class ReplicaFile {
         return VOTER_FILES.stream().map(folder::resolve).anyMatch(Files::exists);
     }
 
+    /** For a spare that is shut down, and gives its voter's files up. */
+    public static void writeAgain(NodeConfig spare, UUID history, List<Member> voters, @Nullable Lineage lineage) {
+        new ReplicaFile(spare).remember(history, voters, lineage);
+    }
+
     /** For a spare that is shut down, and has a voter's files. */
     public void remove() {
         supersededMark().remove();
