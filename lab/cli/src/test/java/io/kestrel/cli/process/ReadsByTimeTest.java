@@ -21,6 +21,7 @@ import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 /** Ranges of time through every door, on a log that was imported. There an append's events may have different timestamps. */
@@ -140,8 +142,15 @@ class ReadsByTimeTest extends RealProcessTest {
         return answer.findValues("position").stream().map(JsonNode::asLong).toList();
     }
 
-    private static JsonNode post(NodeHttp http, String path, String body) throws IOException {
-        return JSON.readTree(http.send("POST", path, body).body());
+    /** A fresh read is refused while the leader changes, which a busy machine may cause at any moment. */
+    private static JsonNode post(NodeHttp http, String path, String body) {
+        NodeHttp.Answer answer = Awaitility.await()
+                .atMost(PATIENCE)
+                .pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .until(() -> http.post(path, body), each -> each.code() != 503);
+        assertThat(answer.code()).as(answer.body()).isEqualTo(200);
+        return answer.json();
     }
 
     private String firstServerSentEvent(String parameters) throws IOException {
