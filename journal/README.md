@@ -38,6 +38,7 @@ decides nothing, and is true only of the builds that it names.
 | [elapsed-time](elapsed-time.md) | Delays count measured time only | Holds |
 | [stage-times](stage-times.md) | The time of each stage is in the product | Holds |
 | [bundles](bundles.md) | The append path, rebuilt around bundles, with witnesses and a window for each front | Holds |
+| [crowds](crowds.md) | A crowd waits behind its own tag | Holds |
 | [background-work](background-work.md) | Flushes and merges give way | Holds |
 | [replicate-stage](replicate-stage.md) | Where the time between a proposal and its commit goes | Holds |
 | [cost-of-an-append](cost-of-an-append.md) | Why an append still costs what it does | Record of runs |
@@ -84,6 +85,7 @@ decides nothing, and is true only of the builds that it names.
 | [cut-suffixes](cut-suffixes.md) | Keeping what is cut from a log | Holds |
 | [format-6](format-6.md) | Entry format 6 and peer protocol 6: the outline | Holds |
 | [memory-is-assumed](memory-is-assumed.md) | Correct memory is an assumption | Holds |
+| [audit-at-size](audit-at-size.md) | Auditing a long index on many cores, and resuming | Holds |
 
 ## Replication
 
@@ -169,6 +171,7 @@ decides nothing, and is true only of the builds that it names.
 | [open-after-the-fronts](open-after-the-fronts.md) | An earlier roadmap, with its runs and seeds | Record of runs |
 | [comparing-builds](comparing-builds.md) | Comparing builds and settings | Holds |
 | [one-edition](one-edition.md) | The fault run has one edition | Holds |
+| [append-simulation](append-simulation.md) | The append path on one thread, from a seed | Holds |
 
 ## Checks and reviews
 
@@ -211,6 +214,8 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-the-later-changes](check-of-the-later-changes.md) | An independent check of the later changes | Record of runs |
 | [check-after-format-6](check-after-format-6.md) | The check after entry format 6 | Record of runs |
 | [cost-of-format-6](cost-of-format-6.md) | What entry format 6 and its fixes cost | Record of runs |
+| [check-of-spares](check-of-spares.md) | An independent attempt to lose a sale through a spare | Record of runs |
+| [check-of-speed](check-of-speed.md) | An independent check of packed counts, the gate for crowds and the syncs | Record of runs |
 
 ## Experiments and paths not taken
 

@@ -36,6 +36,9 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [The shop misled its buyers about holds and outages](bugs/FIX25-the-shop-misled.md)
 - [An archive could be restored again, after its successor had sold](bugs/an-archive-was-restored-twice.md)
 - [One seed in 32 made a benchmark's past look like a fork](bugs/a-seed-looked-like-a-fork.md)
+- [A payment could pass its own hold, in the Java client's queue](bugs/a-payment-passed-its-hold.md)
+- [A planted bug was no valid byte code](bugs/planted-bug-did-not-verify.md)
+- [A sale and its resend were both told that they had written it](bugs/two-epochs-seal-one-batch.md)
 
 ## From `d09e3105` to `e82adefd`
 
