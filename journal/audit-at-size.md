@@ -45,7 +45,15 @@ table cannot be read, the audit begins again on the live ones, so damage to a fi
 rebuild. The log's digest is saved too, so a restart no longer makes the next audit read the whole log. The pace is
 unchanged: one thread, within `AuditBudget`. Its verdict marks nothing as checked.
 
+## Measured
+
+One run of `bench recovery --scale 0.1`: 10 million events, on 4 cores that other work kept full. These are no figures to
+quote, and the old build was not run beside it. A plain start took 5.1 s, one with the upgrade's audit 10.1 s, and one
+with a dispute's 20.9 s. After a kill at 12.6 s, the rest took 11.8 s with its start. A restore served after 24.1 s, of
+which the command took 6.5: most of a restore from a backup is the building of the index.
+
 ## Not done
 
+- A restore writes on one thread, and cannot resume.
 - A restart repeats the tables' proofs until the entries have all been read.
 - `kestrel verify`, and the audit after a failed comparison, run beside the buyers on one thread, and begin afresh.

@@ -1,6 +1,8 @@
 package io.kestrel.lab.bench;
 
 import io.kestrel.cli.common.ClusterException;
+import io.kestrel.cli.local.JvmFlags;
+import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.cli.local.Processes;
 import io.kestrel.cli.local.Reaper;
 import io.kestrel.lab.bench.report.LostNode;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +33,15 @@ public final class Child implements AutoCloseable {
             throw new ClusterException("Cannot start " + command.command().getFirst() + ": " + e.getMessage(), e);
         }
         Reaper.watch(process);
+    }
+
+    /** The command line of this build. */
+    public static ProcessBuilder kestrel(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(NodeSpec.java()));
+        command.addAll(JvmFlags.forThroughput());
+        command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS));
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command);
     }
 
     public Process process() {

@@ -69,7 +69,7 @@ public final class CheckedMark {
     }
 
     /** With the {@link AuditPlace}. */
-    static void dropFrom(Path folder) {
+    public static void dropFrom(Path folder) {
         try {
             Disk.deleteTree(folder.resolve(NAME));
             AuditPlace.dropFrom(folder);

@@ -17,6 +17,7 @@ import io.kestrel.lab.bench.peers.Postgres;
 import io.kestrel.lab.bench.peers.UmaDb;
 import io.kestrel.lab.bench.scale.CatchUpScenario;
 import io.kestrel.lab.bench.scale.HistoryScenario;
+import io.kestrel.lab.bench.scale.RecoveryScenario;
 import io.kestrel.lab.bench.spread.OverloadScenario;
 import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
@@ -290,6 +291,11 @@ public final class BenchCommand {
                         ownFiles,
                         !noFloor),
                 hosts);
+    }
+
+    @Command(description = "How long a voter with 100 million small events takes to be audited, and to be restored.")
+    int recovery(@Mixin BenchRunner runner) {
+        return runner.ofThisBuild().run(new RecoveryScenario());
     }
 
     @Command(description = "The on-sale while a voter returns 20 million events behind.")

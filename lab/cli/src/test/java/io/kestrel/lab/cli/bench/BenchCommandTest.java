@@ -193,6 +193,15 @@ class BenchCommandTest {
     }
 
     @Test
+    void recoveryTimesEachAuditAndARestore() throws IOException {
+        JsonNode result = benchWithoutLoad("recovery --scale 0.0002");
+
+        assertThat(result.get("events").asLong()).isGreaterThanOrEqualTo(20_000);
+        assertThat(List.of("upgradeAuditSeconds", "disputedAuditSeconds", "resumedAuditSeconds", "restoreSeconds"))
+                .allSatisfy(field -> assertThat(result.get(field).asDouble()).isPositive());
+    }
+
+    @Test
     void catchUpReadsFromTheReturningVoterThroughout() throws IOException {
         JsonNode result = bench("catchup --scale 0.002 --warm-up 1 --seconds 1");
 
@@ -232,6 +241,12 @@ class BenchCommandTest {
     }
 
     private JsonNode bench(String words, String... more) throws IOException {
+        JsonNode result = benchWithoutLoad(words, more);
+        assertThat(result.get("unanswered").asInt()).as("%s", result).isZero();
+        return result;
+    }
+
+    private JsonNode benchWithoutLoad(String words, String... more) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(("bench " + words + " --json").split(" ")));
         arguments.addAll(List.of(more));
         arguments.addAll(List.of(
@@ -249,7 +264,6 @@ class BenchCommandTest {
         assertThat(result.get("scenario").asText()).isEqualTo(arguments.get(1));
         assertThat(result.get("audit").asText()).isEqualTo("ok");
         assertThat(result.get("seed").isIntegralNumber()).isTrue();
-        assertThat(result.get("unanswered").asInt()).as("%s", result).isZero();
         return result;
     }
 }

@@ -2,9 +2,7 @@ package io.kestrel.lab.bench.interfaces;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
-import io.kestrel.cli.local.JvmFlags;
 import io.kestrel.cli.local.LocalCluster;
-import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.lab.bench.Child;
 import io.kestrel.lab.bench.Run;
@@ -35,9 +33,9 @@ record Copying(Run run, TestBed bed, Size size) {
         cells.add(time(
                 "export",
                 "out",
-                kestrel("read", "--export", "--connect", connect).redirectOutput(export.toFile())));
+                Child.kestrel("read", "--export", "--connect", connect).redirectOutput(export.toFile())));
         cells.add(load("import", export, cells.getLast()));
-        cells.add(time("backup", "out", kestrel("backup", backup.toString(), "--connect", connect)));
+        cells.add(time("backup", "out", Child.kestrel("backup", backup.toString(), "--connect", connect)));
         cells.add(load("restore", backup, cells.getLast()));
         return cells;
     }
@@ -53,7 +51,7 @@ record Copying(Run run, TestBed bed, Size size) {
             Cell cell = time(
                     command,
                     "in",
-                    kestrel(
+                    Child.kestrel(
                             command,
                             source.toString(),
                             "--dir",
@@ -111,13 +109,5 @@ record Copying(Run run, TestBed bed, Size size) {
 
     private Cell cell(String name, String direction) {
         return new Cell(name + " " + size.label(), direction + " " + size.label());
-    }
-
-    private static ProcessBuilder kestrel(String... arguments) {
-        List<String> command = new ArrayList<>(List.of(NodeSpec.java()));
-        command.addAll(JvmFlags.forThroughput());
-        command.addAll(List.of("-cp", NodeSpec.classPath(), NodeSpec.MAIN_CLASS));
-        command.addAll(List.of(arguments));
-        return new ProcessBuilder(command);
     }
 }

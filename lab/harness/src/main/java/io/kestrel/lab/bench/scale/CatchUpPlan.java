@@ -16,7 +16,7 @@ public record CatchUpPlan(long missedEvents, int dataBytes, Duration calm, Durat
     private static final double PLANNED_EVENTS_PER_SECOND = 500_000;
 
     private static final long FULL_BEHIND = 20_000_000;
-    private static final int SMALL_DATA_BYTES = 16;
+    static final int SMALL_DATA_BYTES = 16;
     private static final Duration CALM = Duration.ofSeconds(15);
 
     /** Beyond the usual 20 million, the missed events are small ones. */

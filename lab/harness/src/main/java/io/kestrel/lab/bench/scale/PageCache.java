@@ -26,22 +26,36 @@ public final class PageCache {
 
     /** Returns false if this machine cannot. */
     public static boolean evict(Path folder) {
+        return evict(Stream.of("log", "index")
+                .flatMap(part -> list(folder.resolve(part)).stream())
+                .toList());
+    }
+
+    /** The same for any folder that nothing is changing. */
+    static boolean evictAllIn(Path folder) {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            return evict(paths.filter(Files::isRegularFile).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean evict(List<Path> files) {
         if (!System.getProperty("os.name").equals("Linux")) return false;
         MethodHandle open = function("open", ADDRESS, JAVA_INT);
         MethodHandle advise = function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         MethodHandle close = function("close", JAVA_INT);
-        return Stream.of("log", "index").flatMap(part -> list(folder.resolve(part)).stream()).toList().parallelStream()
-                .allMatch(file -> {
-                    try (var arena = Arena.ofConfined()) {
-                        int descriptor = (int) open.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
-                        // A running node deletes files.
-                        if (descriptor < 0) return !Files.exists(file);
-                        int error = (int) advise.invokeExact(descriptor, 0L, 0L, DONT_NEED);
-                        return (int) close.invokeExact(descriptor) == 0 && error == 0;
-                    } catch (Throwable e) {
-                        throw new IllegalStateException("cannot drop " + file + " from the page cache", e);
-                    }
-                });
+        return files.parallelStream().allMatch(file -> {
+            try (var arena = Arena.ofConfined()) {
+                int descriptor = (int) open.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
+                // A running node deletes files.
+                if (descriptor < 0) return !Files.exists(file);
+                int error = (int) advise.invokeExact(descriptor, 0L, 0L, DONT_NEED);
+                return (int) close.invokeExact(descriptor) == 0 && error == 0;
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot drop " + file + " from the page cache", e);
+            }
+        });
     }
 
     /** Pages that are not yet written can neither be evicted, nor be allowed to slow a measured sync. */
