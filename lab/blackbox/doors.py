@@ -96,11 +96,11 @@ async def secured(r):
 
 GRANTS = ("metrics", "read", "append", "admin")
 ROUTES = {"metrics": ["GET /metrics"],
-          "read": ["GET /v1/status", "GET /v1/rules", "GET /v1/views", "GET /v1/lookup?key=x", "POST /v1/read", "POST /v1/count", "POST /v1/explain", "GET /v1/subscribe?after=x", "GET /dcb/read?query=x"],
+          "read": ["GET /v1/status", "GET /v1/rules", "GET /v1/views", "GET /v1/lookup?key=x", "POST /v1/read", "POST /v1/count", "POST /v1/balances", "POST /v1/explain", "GET /v1/subscribe?after=x", "GET /dcb/read?query=x"],
           "append": ["POST /v1/append", "POST /v1/group", "POST /v1/abandon", "POST /dcb/append"],
-          "admin": ["PUT /v1/rules/x", "DELETE /v1/rules/x?no=1", *(f"POST /v1/admin/{name}" for name in ("check-rule", "init", "vouch", "add-voter", "replace-voter", "remove-voter", "transfer-leader"))]}
-METHODS = {"read": ["Admin/Status", "Store/Read", "Store/LookUp", "Store/ListRules", "Store/ReportView", "Store/Scan", "Store/Subscribe"], "append": ["Store/Append", "Store/Abandon"],
-           "admin": [f"Admin/{name}" for name in ("Init", "AddVoter", "ReplaceVoter", "RemoveVoter", "TransferLeader", "Vouch", "Verify", "Batches", "ChangeRule", "CheckRule")]}
+          "admin": ["PUT /v1/rules/x", "DELETE /v1/rules/x?no=1", *(f"POST /v1/admin/{name}" for name in ("check-rule", "init", "vouch", "add-voter", "replace-voter", "remove-voter", "declare-emptied", "transfer-leader"))]}
+METHODS = {"read": ["Admin/Status", "Store/Read", "Store/LookUp", "Store/ListRules", "Store/ReportView", "Store/Scan", "Store/Balances", "Store/Subscribe"], "append": ["Store/Append", "Store/Abandon"],
+           "admin": [f"Admin/{name}" for name in ("Init", "AddVoter", "ReplaceVoter", "RemoveVoter", "DeclareEmptied", "TransferLeader", "Vouch", "Verify", "Batches", "ChangeRule", "CheckRule")]}
 
 
 async def every_route_with_every_token(r, node):

@@ -1,9 +1,12 @@
 """Followers whose findings the leader takes on trust, and the filter and summaries behind those findings (B)."""
 import glob
 import os
+import re
 import shutil
-from asyncio import sleep
+import urllib.request
+from asyncio import sleep, to_thread
 
+from rig import Node, Rig
 from schedules import FAULTS, flip, schedule, strike
 
 RUSH = ["--rush", "480", "--buyers", "8"]
@@ -122,3 +125,21 @@ async def B4(r):
         await r.power_cut(*dark)
         r.start(*dark)
         await r.healthy(calm=4)
+
+
+def crowd_waits(node: Node) -> int:
+    with urllib.request.urlopen(f"http://127.0.0.1:{node.http.port}/metrics", timeout=10) as answer:
+        return sum(int(float(n)) for n in re.findall(r"^kestrel_crowd_waits_total\S* (\S+)", answer.read().decode(), re.MULTILINE))
+
+
+@schedule(flags=FLUSHING, load=["--crowd", "2000", "--buyers", "4", "--wide", "1", "--probe-gaps", "2"])
+async def B5(r: Rig) -> None:
+    """Crowds wait behind their tags, while every fault strikes the leader or a follower."""
+    r.mark("needs", facts=["crowdWaits"], least=100)
+    await sleep(4)
+    for turn, how in enumerate(r.rand.sample(FAULTS, len(FAULTS))):
+        a, _, cs = await r.roles()
+        r.facts["crowdWaits"] = max(r.facts.get("crowdWaits", 0), sum([await to_thread(crowd_waits, n) for n in r.voters]))
+        r.phase(f"{'a follower' if turn % 3 == 2 else 'the leader'} {how}", serves=True)
+        await strike(r, cs[0] if turn % 3 == 2 else a, how, 3)
+        await r.healthy(calm=3)
