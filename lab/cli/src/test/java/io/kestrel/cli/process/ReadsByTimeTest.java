@@ -148,9 +148,16 @@ class ReadsByTimeTest extends RealProcessTest {
                 .atMost(PATIENCE)
                 .pollInSameThread()
                 .pollDelay(Duration.ZERO)
-                .until(() -> http.post(path, body), each -> each.code() != 503);
+                .until(() -> http.post(path, body), each -> !isRefusedForNow(each));
         assertThat(answer.code()).as(answer.body()).isEqualTo(200);
         return answer.json();
+    }
+
+    /** A node that trips over a bug, or takes its data for damaged, answers 503 too. */
+    private static boolean isRefusedForNow(NodeHttp.Answer answer) {
+        return answer.code() == 503
+                && !answer.body().contains("its log says why")
+                && !answer.body().contains("damaged");
     }
 
     private String firstServerSentEvent(String parameters) throws IOException {
