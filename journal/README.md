@@ -216,6 +216,8 @@ decides nothing, and is true only of the builds that it names.
 | [cost-of-format-6](cost-of-format-6.md) | What entry format 6 and its fixes cost | Record of runs |
 | [check-of-spares](check-of-spares.md) | An independent attempt to lose a sale through a spare | Record of runs |
 | [check-of-speed](check-of-speed.md) | An independent check of packed counts, the gate for crowds and the syncs | Record of runs |
+| [check-of-reads-and-audits](check-of-reads-and-audits.md) | An independent check of balances, reads by time and the audit in parts | Record of runs |
+| [check-in-the-middle](check-in-the-middle.md) | The promises, checked under faults on the rebuilt path | Record of runs |
 
 ## Experiments and paths not taken
 
