@@ -82,7 +82,8 @@ final class Node implements CommitListener, LogClock {
         if (state.applied().apply(index, appends.batchOf(batch))) indexer.onApplied();
         else world.count("log: a batch did not chain");
         world.tell(() -> "  " + machine + " has applied entry " + index + ", through position "
-                + state.applied().head().position());
+                + state.applied().head().position() + ", stamped at "
+                + state.applied().head().timestampMillis() % 1_000_000 + " ms");
         appends.onBatch(state.applied().head());
     }
 
