@@ -77,9 +77,12 @@ commit takes under 25 ms. It may now have twice the weight, and still 2 MiB of b
 - **A slow witness was tried again by letting its score fade.** With little traffic every other append would then have waited for the voter in another region. Now it is asked beside the best.
 - **A front sent one call of 64 KiB for each bundle that it resolved,** which could be three times that. At the full rate on the aged log, resolved appends waited 100 ms to leave, outside every
   window. Its one thread was also 89% busy, at 10 µs an append where a short log takes 3. Now the pool resolves a busy front's bundles, and whoever resolves one sends all of it.
+- **Stale appends could not be shed.** One that the serial step sent back counted as begun in the fair pool, though it had never been there. The fault run's nodes keep a window of 64 names, so
+  most go stale. Five of them on six busy cores, with one seed and one run each, answered Unknown 25,352 times, against 3,256 before the rebuild. Since the mend it is 3,834. No test asserts this.
 
 ## What is left
 
+- With so tiny a window an append is resolved in its bundle and then again alone. In that run 17,606 committed, against 21,135 before the rebuild.
 - The leader unpacks every append, indexes it and compresses it. Fronts that compress their own blocks would save it about 3 µs.
 - A leader cannot ask its fronts for witnesses. If its caches are cold where theirs are warm, it makes those reads itself, outside any window.
 - `OrderGate` remembers at least 16,384 appends, which is 65 ms at 250,000 a second. A successor that waits longer at its front is held for 250 ms, refused and sent again.

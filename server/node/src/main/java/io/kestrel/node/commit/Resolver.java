@@ -110,7 +110,10 @@ final class Resolver {
         if (pending.state() instanceof AppendState.Agreed agreed
                 && commitLoop.epochs().current() instanceof Epoch epoch)
             epoch.waitlist.reservation.onSentBack(agreed.findings());
-        resolveInPool(new Job(pending, null, true, false));
+        // One that comes from a bundle is new to the pool. If it could not be shed there, a backlog would stand until
+        // its deadlines.
+        boolean isNew = pending.state() instanceof AppendState.Agreed bundled && bundled.waitlist() == null;
+        resolveInPool(new Job(pending, null, !isNew, false));
     }
 
     /** Returns the poll, if it has begun one. */
