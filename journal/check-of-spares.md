@@ -26,18 +26,27 @@ may be a laggard, and the spare may hold the last copy of a sale.
 | Real processes under 16 buyers, three voters with TLS and five without. A voter is killed or frozen. Up to 2 s after the spare joins, it is killed, loses its seal, gets its old disk or an empty one, or the leader dies, or both do. The voter returns during the swap or after it, also on an old disk, and then the leader is restarted. | Every answer matched every log, and no replaced voter served. |
 | A spare of a restored cluster, and of a promoted one in which its id had voted before; then on an empty disk | It joins, with the voters' ancestors. |
 | A log with a sale that never committed, beside a spare's small files, as when only one of two volumes goes back | The sale is set aside, and that seat can be sold. |
+| A spare beside three voters of `e82adefd`, which are then upgraded | It serves, says why it cannot vote, and is refused by the old `member replace`. It is swapped in once the format is 6. |
 | 26 bugs put into the core's classes, against `SpareScenariosTest` | 15 went unnoticed, and six new scenarios catch 10 of those. Of the rest, three remove a guard that another repeats. Two are untested: a voter that offers itself as a spare is not silent, and a spare in one swap is not taken for another. |
+
+## A fault run that failed
+
+`./kestrel torture --minutes 1 --seed 7 --faults kill,partition,power_loss,spare_swap` broke `HEALS_BY_ITSELF`, and no other promise, while a second cluster shared its four
+cores. The spare lost power just after it had taken a copy of the index, found that index's manifest missing or damaged, and copied it again. Its start took 40 of the 60 s
+allowed. The swap was called off only after the run had given up and mended the partition. Alone on those cores, the same command passed. Why the manifest did not outlast the
+power cut was not traced.
 
 ## What remains
 
 - **Zones.** With no spare in the voter's zone, the swap can give one zone a majority, so that commits may be in that zone alone. Refusing would leave three voters with no
   tolerance at all while a zone is away. The status warns, the chart refuses such counts, and the guide says so.
 - A spare stays `joining` if its log names it in a change of voters that never committed, or if none of the voters that it knows is left.
+- A voter counts as silent while it opens its log, though its process answers connections. With the setting at 15 s, one was replaced during a slow start.
 - A spare that answers but never becomes fit holds up the leader's other swaps. An operator's still go through.
 - A spare may follow a read replica. A majority confirms its log before its first joining, but not the few entries that arrive after that, nor the log with which it returns
   from an old or empty disk. So it trusts that replica further than a voter does. This is from reading, and was not tried.
 
-**Not tried:** `e82adefd` beside a spare, beyond the existing test at entry format 5; a swap at the peak rate or on a large log; a real API server. The model of voting
+**Not tried:** a swap at the peak rate or on a large log; a real API server. The model of voting
 was not changed: to it, the way back is an emptied disk.
 
 **Tests.** None had been reversed or loosened. That `RandomFaults` does not count a spare's disk as bad before it has joined is right, since it has promised nothing.
