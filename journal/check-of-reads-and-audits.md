@@ -30,7 +30,10 @@ The seams, the type codes, the retry of a part and what a saved place names were
 A node of 1.1 million events in format 5 was killed with its tables pinned. The previous release opened that folder and answered, and so did this one afterwards.
 The previous release leaves `index/audited` for good, so the guide to upgrading now says to delete it.
 
-Not tried: a full disk or a power cut with pinned tables, and balances across a real vouch.
+No test of a whole node pins tables, since that begins at a million events. So the threshold was set to 0 for one run, with a save every 50 ms. `DamageMatrixTest`, `HealingTest`,
+`DamageAtStartTest`, `DisputedIndexTest` and `IndexOnAFullDiskTest` passed. How many of their audits pinned was not counted.
+
+Not tried: a power cut while tables are pinned, a made-up name at a seam of the summaries, and balances across a real vouch.
 
 ## Changed tests
 
