@@ -9,6 +9,7 @@ import io.kestrel.consensus.Invitation;
 import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.folder.Identity;
 import io.kestrel.consensus.peer.PeerNetwork;
+import io.kestrel.consensus.seal.SealDirectory;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
@@ -338,6 +339,34 @@ class SpareTest {
         awaitVoting(SPARE);
         nodes.stop("n2");
         nodes.sellThrough(SPARE, "seat:last");
+    }
+
+    /** The worst of wrong words: it votes, and only one other voter has its last sale. The steps are those of the way back. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 6, 9})
+    void aCrashOnItsWayBackHelpsNobodyToLeadWithoutItsLastSale(int stepsDone) throws IOException {
+        foundWithASpare();
+        Path folder = nodes.disk(SPARE);
+        byte[] asASpare = Files.readAllBytes(folder.resolve("replica"));
+        replaceN3();
+        nodes.stop("n2");
+        nodes.sellThrough(SPARE, "seat:only-on-two");
+        List.of("n1", SPARE).forEach(nodes::stop);
+
+        DataFolder.inspect(folder, "test", SPARE).setLostData(true);
+        if (stepsDone >= 2) DataFolder.inspect(folder, "test", SPARE).forgetPromises();
+        if (stepsDone >= 3) SealDirectory.usual().removeSealsOf(folder);
+        if (stepsDone >= 4) Files.write(folder.resolve("replica"), asASpare);
+        List<String> files = List.of("log/owned", "log/owner", "checkpoint-a", "checkpoint-b", "vote", "vote-copy");
+        for (String name : files.subList(0, Math.max(0, stepsDone - 4))) Files.delete(folder.resolve(name));
+        nodes.start("n2");
+        nodes.startSpare(SPARE);
+
+        await(() -> String.valueOf(nodes.status("n2").waitingFor()).matches("(?s).*s4 (has )?lost data.*"));
+        assertThat(nodes.status("n2").leader()).isNull();
+        nodes.start("n1");
+        await(() -> nodes.status("n2").head().value() == 21);
+        assertThatItCounts(SPARE);
     }
 
     private void awaitServingAsASpare(long head) {
