@@ -37,6 +37,7 @@ decides nothing, and is true only of the builds that it names.
 | [declined-follow-ups](declined-follow-ups.md) | Declined follow-ups | Holds |
 | [elapsed-time](elapsed-time.md) | Delays count measured time only | Holds |
 | [stage-times](stage-times.md) | The time of each stage is in the product | Holds |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, stage by stage, beside the hardware's limit | Record of runs |
 | [bundles](bundles.md) | The append path, rebuilt around bundles, with witnesses and a window for each front | Holds |
 | [crowds](crowds.md) | A crowd waits behind its own tag | Holds |
 | [background-work](background-work.md) | Flushes and merges give way | Holds |
@@ -218,6 +219,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-speed](check-of-speed.md) | An independent check of packed counts, the gate for crowds and the syncs | Record of runs |
 | [check-of-reads-and-audits](check-of-reads-and-audits.md) | An independent check of balances, reads by time and the audit in parts | Record of runs |
 | [check-in-the-middle](check-in-the-middle.md) | The promises, checked under faults on the rebuilt path | Record of runs |
+| [check-of-late-fixes](check-of-late-fixes.md) | An independent reading of a spare's way back, and of the last changes to the path | Record of runs |
 
 ## Experiments and paths not taken
 
