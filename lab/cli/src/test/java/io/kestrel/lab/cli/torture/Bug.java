@@ -13,6 +13,8 @@ enum Bug {
             new Gutted("log.write.ActiveSegmentFile", "sync"),
             // It syncs only when a segment is full.
             new Preceded("log.write.ActiveSegmentFile", "switchTo", "cutAtEnd"),
+            // None is full while the cut draws near, or that sync on one voter could save all that was acknowledged.
+            new Filtered("log.write.LogWriter", "isSegmentFull", "unlessTheDiskIsSlow"),
             // Without these four the store notices the loss and stops, which is a slower thing to wait for.
             new Gutted("log.write.SyncMark", "raiseTo", 1),
             new Gutted("consensus.folder.DataFolder", "saveCheckpoint"),
@@ -120,6 +122,9 @@ enum Bug {
 
     /** It does its work twice. It must be static, and gives its second result. */
     record Repeated(String type, String method) implements Change {}
+
+    /** Its result, a boolean, passes through a static method of {@link BugPlanter}. */
+    record Filtered(String type, String method, String by) implements Change {}
 
     /** One call of it begins with {@link BugPlanter#stallOnce}. */
     record Stalled(String type, String method) implements Change {}

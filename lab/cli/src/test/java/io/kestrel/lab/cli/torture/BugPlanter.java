@@ -2,6 +2,7 @@ package io.kestrel.lab.cli.torture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.lab.torture.machine.Hardware;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.sequencer.FindingsDigest;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -135,6 +137,7 @@ public final class BugPlanter implements ClassFileTransformer {
                                 code -> code.aload(0)
                                         .invokevirtual(
                                                 type.thisClass().asSymbol(), preceded.by(), ConstantDescs.MTD_void));
+                    case Bug.Filtered filtered -> filter(type, filtered);
                     case Bug.Repeated _ -> repeat(type, change);
                     case Bug.Stalled _ ->
                         precede(
@@ -161,6 +164,10 @@ public final class BugPlanter implements ClassFileTransformer {
         throw new IOException("its files cannot be read");
     }
 
+    public static boolean unlessTheDiskIsSlow(boolean result) throws IOException {
+        return result && !Hardware.hasASlowDisk();
+    }
+
     public static void stallOnce() throws InterruptedException {
         if (!STALLED.getAndSet(true)) Thread.sleep(STALL);
     }
@@ -177,6 +184,22 @@ public final class BugPlanter implements ClassFileTransformer {
                 builder.with(element);
             }
         });
+    }
+
+    private static byte[] filter(ClassModel type, Bug.Filtered change) {
+        CodeTransform callBeforeReturning = (code, element) -> {
+            if (element instanceof ReturnInstruction)
+                code.invokestatic(
+                        ClassDesc.of(BugPlanter.class.getName()),
+                        change.by(),
+                        MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_boolean));
+            code.with(element);
+        };
+        return ClassFile.of()
+                .transformClass(
+                        type,
+                        ClassTransform.transformingMethodBodies(
+                                method -> method.methodName().equalsString(change.method()), callBeforeReturning));
     }
 
     private static byte[] repeat(ClassModel type, Bug.Change change) {

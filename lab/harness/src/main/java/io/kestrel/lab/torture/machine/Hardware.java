@@ -52,6 +52,13 @@ public final class Hardware implements DiskHealth, InstantSource {
         return hardware;
     }
 
+    /** For a planted bug, which has no other way to this process's machine. */
+    public static boolean hasASlowDisk() throws IOException {
+        return Controls.readFrom(Path.of(System.getProperty(FOLDER_PROPERTY)))
+                .ailments()
+                .contains(Ailment.SLOW);
+    }
+
     /** Puts a node on this hardware, with sizes so small that its load keeps crossing their boundaries. */
     public NodeConfig fit(NodeConfig config) {
         NodeSize usual = config.size();
