@@ -22,3 +22,9 @@ it has found the place empty and has no note of an archive there.
 ## Cost
 
 None.
+
+## A put that was making its folders
+
+`ArchiveTest.anArchiveThatHasVanishedIsReportedAndNotBegunAgainUnasked` later failed once on a busy machine. A put looked for the archive, and then made its
+folders with all their parents, with a sync after each. A share that went away in between was begun again. Now each level is made alone, and the archive's
+own folder never. `VanishedFolderTest.norByAPutThatWasMakingItsFolders` forces that race.

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,9 +46,11 @@ final class FolderStore implements ObjectStore {
         Path folder = Objects.requireNonNull(file.getParent());
         if (!Files.isDirectory(folder)) {
             Path top = topOf(key);
-            if (seen.contains(top) && !Files.exists(top)) throw new IOException(top + " was there, and is gone");
-            PrivateFolder.prepare(root, Path.of(key).getName(0).toString());
-            Disk.createDirectory(folder);
+            if (!seen.contains(top)) {
+                PrivateFolder.prepare(root, Path.of(key).getName(0).toString());
+                Disk.createDirectory(folder.equals(root) ? root : top);
+            }
+            if (!folder.equals(root)) createWithin(top, folder);
         }
         Path draft = folder.resolve(DRAFT + UUID.randomUUID());
         try {
@@ -118,6 +121,20 @@ final class FolderStore implements ObjectStore {
 
     @Override
     public void close() {}
+
+    /** One level at a time, so that {@code top} is never made again, whenever its share goes away. */
+    private static void createWithin(Path top, Path folder) throws IOException {
+        if (Files.isDirectory(folder)) return;
+        if (folder.equals(top)) throw new IOException(top + " was there, and is gone");
+        Path parent = Objects.requireNonNull(folder.getParent());
+        createWithin(top, parent);
+        try {
+            Disk.writeOnce(() -> Files.createDirectory(folder));
+        } catch (FileAlreadyExistsException taken) {
+            if (!Files.isDirectory(folder)) throw taken;
+        }
+        Disk.syncDirectory(parent);
+    }
 
     private Path topOf(String key) {
         return root.resolve(Path.of(key).getName(0));

@@ -2,11 +2,14 @@ package io.kestrel.archive.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.kestrel.log.compress.ByteSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,5 +35,21 @@ class VanishedFolderTest {
 
         store.allowANewBeginning();
         store.put("history/log/1", NOTHING, 0);
+    }
+
+    /** Each of the many folders is synced, so the share goes while they are being made. */
+    @Test
+    void norByAPutThatWasMakingItsFolders(@TempDir Path dir) throws IOException {
+        Path share = dir.resolve("share");
+        var store = new FolderStore(share);
+        store.put("history/log/1", NOTHING, 0);
+        var put = CompletableFuture.runAsync(() ->
+                catchIOException(() -> store.put("history/" + "a/".repeat(500) + "1", NOTHING, 0)));
+        while (!put.isDone() && !Files.exists(share.resolve("history/a"))) Thread.onSpinWait();
+
+        Files.move(share, dir.resolve("away"));
+        put.join();
+
+        assertThat(share).doesNotExist();
     }
 }
