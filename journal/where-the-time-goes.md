@@ -1,8 +1,8 @@
 # Where the time goes
 
 The main job at full size is `history --aged`: 120,000 appends a second on the model of 30 billion events, and a hot show.
-`e82adefd` collapses under it, for want of disk reads. Today's build carries it, but **its worst group waits 10 to 14 times
-as long as the target of 50 ms,** and about 100 times the limit. The cores are now what it lacks.
+`e82adefd` collapses under it, for want of disk reads. On a quiet host `517f8bf2` carries it, but **its worst group
+waits 611 ms,** which is 12 times the target and about 90 times the limit. The cores are now what it lacks.
 
 Three voters and the load shared a virtual machine that ran nothing else: 32 AMD EPYC virtual cores, 128 GiB, one virtual
 disk with ext4, Linux 6.18 and JDK 25. Its host had other tenants. So a "machine" below is a process. Each comparison had a
@@ -29,37 +29,68 @@ and 7 ms for the slowest 1%:** the floor, two round trips and a read.
 
 ## The table
 
-This is `72ff72b5`, in two runs.
+This is `517f8bf2`, in the one of its two runs that had a quiet host. **In the other the host kept the cores waiting for
+517 s. The cluster then committed 111,325 a second, and about two million calls had no answer.** It has no cores to spare.
 
 | A purchase, ms | Typical | Slowest 1% |
 |---|--:|--:|
 | **The limit** | 4.5 | 7 |
-| Bystanders, whole run (the p99 without the first 5 s) | 28, 44 | 336, 524 |
-| The crowd's sales | 81, 122 | 215, 198 |
-| The crowd's refusals | 202, 248 | **502,** 636 |
-| Other fans' holds during the crowd | 170, 258 | 495, **698** |
+| Bystanders; the p99 leaves out the first 5 s, in which it was 62 | 27 | 344 |
+| The crowd's sales | 108 | 201 |
+| The crowd's refusals | 170 | **611** |
+| Other fans' holds during the crowd | 157 | 592 |
 
-| Stage, p50 / p99 in ms, in the second run | Calm | The 4 s around the crowd |
-|---|--:|--:|
-| Front: a decision's read | 1.1 / 24 | 3.6 / 121 |
-| Front: `gateway` | 0.6 / 16 | 1.1 / 48 |
-| Front: `resolve`, with its queue | 2.5 / 14 | 7.7 / 241 |
-| Front: `bundle` | 0.07 / 2.7 | 0.07 / 4.5 |
-| Front: `upstream`, which spans the leader's | 22 / 73 | 46 / 141 |
-| Leader: `resolve` | 0.7 / 16 | 0.8 / 19 |
-| Leader: `queue` | 1.7 / 40 | 9.4 / 97 |
-| Leader: `batch` | 1.4 / 15 | 2.3 / 18 |
-| Leader: `replicate` | 12 / 34 | 17 / 50 |
-| Within it, a sync of the log | 1.9 / 6.8 | 2.5 / 9.6 |
+| Stage, p50 / p99 in ms | The calm seconds before the crowd | The 4 s around it | Calm, on an empty log (`cf3f37c8`) |
+|---|--:|--:|--:|
+| Front: a decision's read | 0.8 / 15 | 1.4 / 48 | 0.2 / 4.7 |
+| Front: `gateway` | 0.4 / 6.7 | 0.7 / 38 | 0.1 / 0.5 |
+| Front: `resolve`, with its queue | 2.1 / 9.5 | 4.4 / **146** | 0.9 / 2.5 |
+| Front: `second_index`, for the 8% that have a witness | 3.4 / 15 | 6.2 / 46 | |
+| Front: `bundle` | 0.06 / 2.2 | 0.07 / 3.9 | 0.05 / 1.0 |
+| Front: `upstream`, which spans the leader's | 14 / 73 | 40 / **134** | 5.5 / 13 |
+| Leader: `resolve` | 0.7 / 15 | 0.8 / 43 | 0.4 / 1.5 |
+| Leader: `queue` | 0.8 / 22 | 3.8 / 83 | 0.3 / 1.7 |
+| Leader: `batch` | 1.1 / 12 | 1.8 / 16 | 0.9 / 3.4 |
+| Leader: `replicate` | 7.6 / 35 | 13 / 48 | 3.3 / 7.4 |
+| Within it, a sync of the log | 1.7 / 6.6 | 1.8 / 7.1 | 1.0 / 3.9 |
 
-| Threads at a time, in the second run | Computing | Sending | Disk, on a core | Other kernel work | Asleep on the disk | Waiting for a core |
-|---|--:|--:|--:|--:|--:|--:|
-| Leader | 4.9 | 0.3 | 0.3 | 0.4 | 0.4 | **7.0** |
-| Each follower | 5.0 | 0.8 | 0.5 | 0.4 | 0.6 | **6.9** |
-| Clients and the load | 4.1 | 1.4 | 0.2 | 0.7 | Not sampled | **6.2** |
+Percentiles are interpolated within the metrics' buckets. The next table counts threads at a time, over the measured 30 s.
+Time on a core is divided by the kernel stacks of a quiet run of `72ff72b5`, since this run had none sampled.
 
-**Why the slowest were slowest.** They came in the crowd's second, and waited for cores. Commits then fell to 89,000 to
-104,000 a second, and the backlog took a second or two to clear.
+| | On a core | Computing | Sending | Disk | Other kernel work | Asleep on the disk | Waiting for a core |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Leader | 5.8 | 82% | 5% | 5% | 7% | 0.3 | **5.7** |
+| Each follower | 6.6 | 75% | 12% | 7% | 6% | 0.5 | **5.4** |
+| Clients and the load | 6.5 | 64% | 22% | 3% | 11% | Not sampled | **5.0** |
+
+| Cores | |
+|---|---|
+| Leader | Checks 1.4; the index's flushes, merges and upkeep 1.2; `ForkJoinPool` 0.5; the serial step 0.4; peers' sockets 0.3 |
+| Each follower | Gateway 2.0; flushes, merges and upkeep 1.3; checks 0.9; cold look-ups 0.6; applying 0.4 |
+| Clients and the load | Event loops 5.7; the benchmark's sweeps of the page cache 0.6 |
+
+### Why the slowest were slowest
+
+- **They came with the crowd, and waited for cores.** In the crowd's second commits fell to 108,000, where about 130,000 were
+  due. The next second cleared that backlog, at 158,000. Buyers' p99 was 528 and 893 ms in those two seconds, and 47 to 143
+  in every other one.
+- **Only part of that wait is inside the nodes.** Their stages' p99s add up to about 370 ms. We take the rest to be
+  the clients' queues, which no stage measures. The driver itself was at most 26 ms late.
+- **The disk is no longer the cause.** It made 25,000 reads a second at 0.18 ms, a third of what it can, and a sync took no longer
+  in the rush.
+- **The machine is full at about 83%.** Threads waited for a core nearly as long as they ran, while 5 to 7 cores were idle in
+  every second. Even overloads left 3 idle. We suspect that the kernel stops searching for an idle core at such a load, and did not test it.
+  On an empty log the machine is 72% busy, a follower's threads wait a quarter as long, and the worst group has 42 to 79 ms.
+
+### What stands in the way
+
+The aged log takes 25.5 cores, and an empty one 22. The difference is in merges, cold look-ups, checks and the sweeps, and
+with it the stages take 2 to 4 times as long at the median. So the next steps are less work, not new coordination:
+
+1. The index's background work takes 3.8 cores on the three voters. In two runs of `72ff72b5` it gave up only about one of them for the rush.
+2. The fans' counts miss fitting into the model's memory by 17 MiB, which is about 1 GiB at the real size. That costs 0.17 reads an
+   append, and half a core on each follower.
+3. Clients' calls cost 5.7 cores in the clients, and 4 in the gateways.
 
 ## Every run
 
@@ -86,6 +117,9 @@ Both builds of a comparison were driven by the later one's load and client. "No 
 | | `72ff72b5` | 601591182 | 121,279 | 0 | 502 | 80 | 3,009 | 0.21 | 15 |
 | | `8d17f8ea` | 1406200356 | 121,184 | 1,261 | 768 | 129 | 7,999 | 0.21 | 18 |
 | | `72ff72b5` | 1714124029 | 121,040 | 0 | 698 | 147 | 672 | 0.22 | 10 |
+| 4 | `517f8bf2` | 89959227 | 111,325 | 1,956,935 | ∞ | ∞ | ∞ | 0.24 | 517 |
+| | `e82adefd` | 1009922352 | 68,424 | 2,713,226 | ∞ | ∞ | ∞ | 1.4 | 286 |
+| | `517f8bf2` | 1675285306 | 121,205 | 0 | 611 | 62 | 911 | 0.21 | 3 |
 
 1. `aabd62ac` is the build before the work on speed. Both builds filled the disk with about 100,000 reads a second. A
    sync of the log waited behind them, 7 ms at the median. Fronts gave their look-ups up after 250 ms and the leader read
@@ -97,6 +131,8 @@ Both builds of a comparison were driven by the later one's load and client. "No 
 3. `8d17f8ea` resolves on a pool, and the p99 of `bundle` is 2 ms. `72ff72b5` adds larger batches, slack for a rush and
    two mends, as one group. **That group may have slowed `replicate`:** its calm median went from 6.1 ms in the quiet run to 8.0
    and 12.0, and at 250,000 offered from 13 to 22. We suspect the larger batches (`995b1a77`), and did not time them alone.
+4. There was time for only these three runs. The first was behind already in its warm-up, with only 26,000 reads a second. Its
+   killed voter voted again after 13.6 s, and that of the quiet run after 5.0.
 
 ### An empty log
 
