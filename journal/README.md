@@ -215,6 +215,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-the-later-changes](check-of-the-later-changes.md) | An independent check of the later changes | Record of runs |
 | [check-after-format-6](check-after-format-6.md) | The check after entry format 6 | Record of runs |
 | [cost-of-format-6](cost-of-format-6.md) | What entry format 6 and its fixes cost | Record of runs |
+| [check-of-bundles](check-of-bundles.md) | An independent check of the rebuilt append path | Record of runs |
 | [check-of-spares](check-of-spares.md) | An independent attempt to lose a sale through a spare | Record of runs |
 | [check-of-speed](check-of-speed.md) | An independent check of packed counts, the gate for crowds and the syncs | Record of runs |
 | [check-of-reads-and-audits](check-of-reads-and-audits.md) | An independent check of balances, reads by time and the audit in parts | Record of runs |

@@ -39,6 +39,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A payment could pass its own hold, in the Java client's queue](bugs/a-payment-passed-its-hold.md)
 - [A planted bug was no valid byte code](bugs/planted-bug-did-not-verify.md)
 - [A sale and its resend were both told that they had written it](bugs/two-epochs-seal-one-batch.md)
+- [A segment's roll hid the planted acknowledgement before a sync](bugs/planted-sync-at-a-roll.md)
 
 ## From `d09e3105` to `e82adefd`
 
