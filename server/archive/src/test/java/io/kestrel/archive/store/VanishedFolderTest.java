@@ -43,7 +43,7 @@ class VanishedFolderTest {
         Path share = dir.resolve("share");
         var store = new FolderStore(share);
         store.put("history/log/1", NOTHING, 0);
-        var put = CompletableFuture.runAsync(() ->
+        var put = CompletableFuture.supplyAsync(() ->
                 catchIOException(() -> store.put("history/" + "a/".repeat(500) + "1", NOTHING, 0)));
         while (!put.isDone() && !Files.exists(share.resolve("history/a"))) Thread.onSpinWait();
 
