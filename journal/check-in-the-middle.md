@@ -1,8 +1,8 @@
 # The check after bundles, spares, balances and reads by time
 
-The [independent fault check](../lab/blackbox/README.md) made 13 runs in 47 minutes, and judged 2,115,381 calls. It
+The [independent fault check](../lab/blackbox/README.md) made 16 runs in 57 minutes, and judged 2,466,263 calls. It
 found no lost append and no wrong answer. **One run missed a time limit,** and two failed by a mistake of the check. The
-runs had five cores, which other tests shared, at a load average of 70 to 180. They say nothing of speed.
+runs had five cores, which other tests shared, at a load average of 25 to 180. They say nothing of speed.
 
 ## What changed in the check
 
@@ -34,6 +34,9 @@ Fifteen forged answers for the new checks, and three for `P170`, were put into t
 | Q1x3 | Three swaps | `b6504301` | 6306 | 188 | 198,827 | ok |
 | Y1x3 | The three clients | `b6504301` | 6306 | 190 | 56,091 | ok |
 | S1x5 | Each fault on the leader; the longest pause was 1.04 s | `b6504301` | 6306 | 175 | 78,816 | ok |
+| K1x3 | TLS, every route with every token, random faults | `b6504301` | 6306 | 342 | 158,621 | ok |
+| F6x3 | Old disks, with `--rush=240` | `b6504301` | 6307 | 94 | 50,758 | ok |
+| B3x3 | Spoilt filters and summaries | `b6504301` | 6307 | 162 | 141,503 | ok |
 
 B2x3 ran before the new probes existed. No run is left out, and none was repeated on the same build.
 
@@ -64,26 +67,35 @@ busy.
 | Held in every run | P1 to P18, P20, P22, P23, P25 to P39, P42, P43, P49, P58, P61, P100, P103, P104, P160, P162, P166, P167, P197, P198, P200, P211 to P216 |
 | Held in B2, B5, Q1 and S1: no pause of over 2 s beside a healthy majority | P40, P66, P168 |
 | Held in the rush, and B5 | P169 to P173, P222, P225 |
-| Held in power loss in B4, E1 and Q1 | P51 |
-| Held in E1: old and empty disks, vouches, an archive, a small replica and scopes | P54, P55, P64, P68, P70, P71, P109, P130, P149, P150, P153, P191 to P193, P199 |
+| Held in B4, E1 and Q1, with power loss | P51 |
+| Held in E1, K1 and F6: old and empty disks, vouches, an archive, a small replica and scopes | P54, P55, P64, P68, P70, P71, P109, P130, P149, P150, P153, P191 to P193, P199 |
 | Held in the checkout of E1 and E2 | P178 to P190, P196, P202, P204 |
 | Held in Y1, with all three clients | P87 to P89, P176, P226 |
 | Held in U1 | P79, P112, P163 |
+| Held in B3 | P174 |
 | Held in Q1 | P217 to P221 |
+| Held in K1 | P48, P82, P83, P85, P86 |
 | **Missed once,** in B4x5; held in the other runs | P41 |
 | Not reached: no front shed an append | P223 |
 | No wrong count, but nothing shows that packed counts answered | P224 |
 | Held for a stalled leader alone, in S1 and B5 | P227 |
-| Not checked | P19, P21, P24, P44 to P48, P50, P52, P53, P56, P57, P59, P60, P62, P63, P65, P67, P69, P72 to P78, P80 to P86, P90 to P99, P101, P102, P105 to P108, P110, P111, P113 to P129, P131 to P148, P151, P152, P154 to P159, P161, P164, P165, P174, P175, P177, P194, P195, P201, P203, P205 to P210 |
+| Not checked | P19, P21, P24, P44 to P47, P50, P52, P53, P56, P57, P59, P60, P62, P63, P65, P67, P69, P72 to P78, P80, P81, P84, P90 to P99, P101, P102, P105 to P108, P110, P111, P113 to P129, P131 to P148, P151, P152, P154 to P159, P161, P164, P165, P175, P177, P194, P195, P201, P203, P205 to P210 |
 
 ## Not covered
 
 - The full rate, an overload and a long log. The load was about 2,000 appends a second at most, on under a million
+<<<<<<< HEAD
   events. So no front's window overflowed, which is all that `781c248f` changes, and few look-ups can have waited for a
   disk.
 - Every schedule that the table lacks. That is nearly all of the standard set: damaged and full disks, failed syncs,
   faults during copies, backups, and the classic cases of old disks. Nor did an accepted loss, a promotion, an import, a
   view or a step of the clocks run.
+=======
+  events. So nothing was shed, and few look-ups can have waited for a disk.
+- Every schedule that the table lacks. That is nearly all of the standard set: damaged logs, full disks, failed syncs,
+  faults during copies, backups, and most cases of old disks. Nor did an accepted loss, a promotion, an import, a view
+  or a step of the clocks run.
+>>>>>>> 47e3e508 (Record the last three runs of the fault check)
 - The three clients with five voters, and their own calls for balances and times.
 - A swap that is called off or that an operator asks for, zones, and a former spare's old disk.
 - Pools, picks and erasure, which are not built.
