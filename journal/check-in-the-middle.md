@@ -84,18 +84,10 @@ busy.
 ## Not covered
 
 - The full rate, an overload and a long log. The load was about 2,000 appends a second at most, on under a million
-<<<<<<< HEAD
-  events. So no front's window overflowed, which is all that `781c248f` changes, and few look-ups can have waited for a
-  disk.
-- Every schedule that the table lacks. That is nearly all of the standard set: damaged and full disks, failed syncs,
-  faults during copies, backups, and the classic cases of old disks. Nor did an accepted loss, a promotion, an import, a
-  view or a step of the clocks run.
-=======
   events. So nothing was shed, and few look-ups can have waited for a disk.
 - Every schedule that the table lacks. That is nearly all of the standard set: damaged logs, full disks, failed syncs,
   faults during copies, backups, and most cases of old disks. Nor did an accepted loss, a promotion, an import, a view
   or a step of the clocks run.
->>>>>>> 47e3e508 (Record the last three runs of the fault check)
 - The three clients with five voters, and their own calls for balances and times.
 - A swap that is called off or that an operator asks for, zones, and a former spare's old disk.
 - Pools, picks and erasure, which are not built.
