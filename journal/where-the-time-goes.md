@@ -154,6 +154,17 @@ Both builds of a comparison were driven by the later one's load and client. "No 
 At the usual rate the older build met the busier host both times, so some of the gain in its tails may be the host's. At
 500,000, calls with neither an answer nor a time to retry fell from 6,186 to none. In all overloads the load took 10 to 13 cores.
 
+Later, the load and client of `517f8bf2` drove the nodes of both builds:
+
+| `onsale` | Nodes | Seed | Commits a second | Worst, and of later crowds | Bystanders' p50; p99 | Cores | Host |
+|---|---|---|--:|--:|--:|--:|--:|
+| `--crowds 5` | `e82adefd` | 317292295 | 120,889 | 35; 41, 68, 50, 114 | 8.7; 20 | 22.3 | 11 |
+| | `517f8bf2` | 746755852 | 120,945 | 47; 42, 69, 37, 45 | 9.6; 21 | 22.3 | 7 |
+| `--rate 500000` | `e82adefd` | 1488398084 | 141,047, of a best 206,699 | ∞ | ∞ | 28.1 | 2 |
+
+**So on an empty log at the usual rate, the new nodes show no gain over the old.** What was gained above is the client's,
+which spares the leader, or the host's. At 500,000, 33 calls had neither an answer nor a time to retry.
+
 | `storm`, one run each | `aabd62ac` | `ddaef4db` | `dc95e7b1` | `cf3f37c8` |
 |---|--:|--:|--:|--:|
 | All answered, s | 0.31 | 0.35 | 0.40 | 0.39 |
@@ -162,4 +173,4 @@ At the usual rate the older build met the busier host both times, so some of the
 ## Not run
 
 Separate machines, `failover`, `spread`, `catchup`, `--rules`, ten minutes of `onsale`, and `0ab8097`. Crowds and overloads
-were recorded for `aabd62ac`, and not for `e82adefd` itself. No change was timed alone, except bundles.
+of `e82adefd` were recorded only with the newer client. No change was timed alone, except bundles.
