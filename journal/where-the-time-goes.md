@@ -130,7 +130,10 @@ Both builds of a comparison were driven by the later one's load and client. "No 
    thread was then running or waiting for a core 89% of the time, and `bundle` had a p99 of 100 to 120 ms.
 3. `8d17f8ea` resolves on a pool, and the p99 of `bundle` is 2 ms. `72ff72b5` adds larger batches, slack for a rush and
    two mends, as one group. **That group may have slowed `replicate`:** its calm median went from 6.1 ms in the quiet run to 8.0
-   and 12.0, and at 250,000 offered from 13 to 22. We suspect the larger batches (`995b1a77`), and did not time them alone.
+   and 12.0, and at 250,000 offered from 13 to 22. The larger batches (`995b1a77`) were later timed alone,
+   once, at 250,000 offered. With them `517f8bf2` committed 184,037 a second (seed 713767880, host 3), and without them 170,463
+   (552546223, host 28). They moved the median wait from `queue` (18 to 10 ms) to `replicate` (14 to 23), and `upstream` stayed at 55.
+   So they are no loss in an overload. On the aged log they were not timed alone.
 4. There was time for only these three runs. The first was behind already in its warm-up, with only 26,000 reads a second. Its
    killed voter voted again after 13.6 s, and that of the quiet run after 5.0.
 
@@ -173,4 +176,4 @@ which spares the leader, or the host's. At 500,000, 33 calls had neither an answ
 ## Not run
 
 Separate machines, `failover`, `spread`, `catchup`, `--rules`, ten minutes of `onsale`, and `0ab8097`. Crowds and overloads
-of `e82adefd` were recorded only with the newer client. No change was timed alone, except bundles.
+of `e82adefd` were recorded only with the newer client. Only bundles and the larger batches were timed alone.
