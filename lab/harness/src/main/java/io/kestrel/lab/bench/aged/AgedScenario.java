@@ -54,7 +54,10 @@ public final class AgedScenario implements Scenario {
     /** Two runs whose rates are within this share of each other count as having the same. */
     private static final double SAME_RATE = 0.05;
 
-    /** Saves a third of a run's time, and leaves {@code slowdown} unmeasured. */
+    /**
+     * Saves a third of a run's time. Off because it leaves {@code slowdown} unmeasured. Turn it on to compare two builds on the
+     * aged log alone. See journal/where-the-time-goes.md.
+     */
     private static final boolean SKIP_EMPTY_LOG = Boolean.getBoolean("kestrel.bench.skipEmptyLog");
 
     private static final int QUESTIONS_ABOUT_THE_PAST = 100;
