@@ -2,7 +2,6 @@ package io.kestrel.index.tags;
 
 import static io.kestrel.index.tags.PackedCounts.ROW_BYTES;
 import static io.kestrel.index.tags.PackedCounts.TABLE_AT;
-import static io.kestrel.index.tags.PackedCounts.bitsFor;
 
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.Varints;
@@ -10,16 +9,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one partition's {@link PackedCounts}. The same entries always give the same bytes. */
 final class CountPacker {
-    /** A chunk's head takes about 60 bytes, and a look-up walks half of its entries. */
-    private static final int CHUNK_ENTRIES = 128;
+    /** A chunk's head takes about 60 bytes, and a look-up checks all of the chunk. */
+    private static final int MOST_ENTRIES = 256;
 
-    private final Varints.Writer out = new Varints.Writer();
+    private final Bits.Writer out = new Bits.Writer();
     private final List<Integer> starts = new ArrayList<>();
 
     private final TypeCounts summary = new TypeCounts();
@@ -29,17 +31,8 @@ final class CountPacker {
     /** Numbers of values, by a cheap hash. Most tags have one of a few, and the map would take half of the time. */
     private final int[] lately = new int[1024];
 
-    // Of the chunk that is being filled.
-    private final int[] shared = new int[CHUNK_ENTRIES];
-    private final int[] lengths = new int[CHUNK_ENTRIES];
-    private final int[] valueOf = new int[CHUNK_ENTRIES];
-    private final Varints.Writer ownBytes = new Varints.Writer();
-    private int entries;
-    private byte[] previous = {};
-
-    private final byte[] word = new byte[Long.BYTES];
-    private long pending;
-    private int pendingBits;
+    private @Nullable SortedNames[] byLength = {};
+    private int[] uses = new int[64];
 
     private CountPacker() {}
 
@@ -51,16 +44,14 @@ final class CountPacker {
     }
 
     private void add(Summaries source) {
-        if (entries == CHUNK_ENTRIES) endChunk();
-        byte[] name = source.name();
         int length = source.nameLength();
-        int from = entries == 0 ? 0 : Arrays.mismatch(previous, 0, lengths[entries - 1], name, 0, length);
-        ownBytes.addBytes(name, from, length - from);
-        if (length > previous.length) previous = Arrays.copyOf(previous, length);
-        System.arraycopy(name, from, previous, from, length - from);
-        shared[entries] = from;
-        lengths[entries] = length;
-        valueOf[entries++] = numberOfValue(source);
+        if (length >= byLength.length) byLength = Arrays.copyOf(byLength, length + 1);
+        SortedNames names = byLength[length];
+        if (names == null) byLength[length] = names = new SortedNames(length);
+        int value = numberOfValue(source);
+        if (value == uses.length) uses = Arrays.copyOf(uses, 2 * value);
+        uses[value]++;
+        names.add(source.name(), value);
     }
 
     private int numberOfValue(Summaries source) {
@@ -81,95 +72,72 @@ final class CountPacker {
         return Arrays.equals(value, 0, value.length, counts.bytes(), 0, counts.size());
     }
 
-    private void endChunk() {
-        byte[] own = ownBytes.bytes();
-        starts.add(out.size());
-        putInt(lengths[0]);
-        out.addBytes(own, 0, lengths[0]);
-
-        var shares = Arrays.stream(shared, Math.min(1, entries - 1), entries).summaryStatistics();
-        var sizes = Arrays.stream(lengths, 0, entries).summaryStatistics();
-        int sharedBits = bitsFor(shares.getMax() - shares.getMin());
-        int lengthBits = bitsFor(sizes.getMax() - sizes.getMin());
-        int valueBits = bitsFor(Arrays.stream(valueOf, 0, entries).max().orElseThrow());
-        put(entries, Byte.SIZE);
-        putInt(shares.getMin());
-        putInt(sizes.getMin());
-        for (int bits : new int[] {sharedBits, lengthBits, valueBits}) put(bits, Byte.SIZE);
-
-        int[] digitOf = new int[256];
-        int base = putAlphabet(digitOf);
-        int[] digitBits = PackedCounts.digitBits(base);
-        put(valueOf[0], valueBits);
-        for (int entry = 1, at = lengths[0]; entry < entries; entry++) {
-            put(shared[entry] - shares.getMin(), sharedBits);
-            put(lengths[entry] - sizes.getMin(), lengthBits);
-            put(valueOf[entry], valueBits);
-            for (int end = at + lengths[entry] - shared[entry], digits; at < end; at += digits) {
-                digits = Math.min(digitBits.length - 1, end - at);
-                long number = 0;
-                for (int i = at + digits - 1; i >= at; i--) number = number * base + digitOf[own[i] & 0xFF];
-                put(number, digitBits[digits]);
-            }
+    /** Returns where the next chunk's entries begin. */
+    private int putChunk(SortedNames names, int from) {
+        var coded = new Bits.Writer();
+        int to = Math.min(names.size(), from + MOST_ENTRIES);
+        boolean areNumbered = NumberedNames.write(names, from, to, coded);
+        if (!areNumbered) {
+            to = Math.min(to, from + FrontCodedNames.MOST_ENTRIES);
+            FrontCodedNames.write(names, from, to, coded);
         }
-        put(0, -pendingBits & 7);
-        drain();
-        ownBytes.clear();
-        entries = 0;
+        starts.add(out.endByte());
+        out.putInt(names.length);
+        out.putBytes(names.bytes(), names.start(from), names.length);
+        int at = out.endByte();
+        out.putInt(0);
+        out.put(to - from - 1, Byte.SIZE);
+        out.put(areNumbered ? 1 : 0, Byte.SIZE);
+        putValues(names, from, to);
+        int namesAt = out.endByte() - at;
+        Sections.putInt(out.bytes(), at, namesAt);
+        int codedBytes = coded.endByte();
+        out.putBytes(coded.bytes(), 0, codedBytes);
+        return to;
     }
 
-    /** Returns the base. */
-    private int putAlphabet(int[] digitOf) {
-        boolean[] isUsed = new boolean[digitOf.length];
-        for (int at = lengths[0]; at < ownBytes.size(); at++) isUsed[ownBytes.bytes()[at] & 0xFF] = true;
-        byte[] alphabet = new byte[digitOf.length];
-        int used = 0;
-        for (int letter = 0; letter < isUsed.length; letter++) {
-            if (!isUsed[letter]) continue;
-            digitOf[letter] = used;
-            alphabet[used++] = (byte) letter;
+    private void putValues(SortedNames names, int from, int to) {
+        int lowBits = 0;
+        while (onesOfHighs(names, from, to, lowBits) - onesOfHighs(names, from, to, lowBits + 1) > to - from) lowBits++;
+        out.put(lowBits, Byte.SIZE);
+        for (int name = from; name < to; name++) out.put(Bits.lowest(names.value(name), lowBits), lowBits);
+        for (int name = from; name < to; name++) {
+            out.putOnes(names.value(name) >>> lowBits);
+            out.put(0, 1);
         }
-        int base = Math.max(2, used);
-        put(base - 1, Byte.SIZE);
-        drain();
-        out.addBytes(alphabet, 0, base);
-        return base;
     }
 
-    private void putInt(int value) {
-        drain();
-        Sections.putInt(word, 0, value);
-        out.addBytes(word, 0, Integer.BYTES);
-    }
-
-    private void put(long value, int bits) {
-        if (pendingBits + bits >= Long.SIZE) drain();
-        pending |= value << pendingBits;
-        pendingBits += bits;
-    }
-
-    /** Writes the whole bytes among the pending bits. */
-    private void drain() {
-        int bytes = 0;
-        for (; pendingBits >= Byte.SIZE; pendingBits -= Byte.SIZE, pending >>>= Byte.SIZE)
-            word[bytes++] = (byte) pending;
-        out.addBytes(word, 0, bytes);
+    private static int onesOfHighs(SortedNames names, int from, int to, int lowBits) {
+        int ones = 0;
+        for (int name = from; name < to; name++) ones += names.value(name) >>> lowBits;
+        return ones;
     }
 
     private byte[] finish() {
-        endChunk();
-        int chunks = starts.size();
-        starts.add(out.size());
-        putInt(0);
-        for (byte[] value : values) {
-            starts.add(out.size());
-            out.addBytes(value, 0, value.length);
+        List<Integer> commonestFirst = IntStream.range(0, values.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(value -> -uses[value]))
+                .toList();
+        int[] ranks = new int[values.size()];
+        for (int rank = 0; rank < ranks.length; rank++) ranks[commonestFirst.get(rank)] = rank;
+        for (SortedNames names : byLength) {
+            if (names == null) continue;
+            names.renumberValues(ranks);
+            for (int from = 0; from < names.size(); ) from = putChunk(names, from);
         }
-        starts.add(out.size());
+        int chunks = starts.size();
+        starts.add(out.endByte());
+        out.putInt(0);
+        for (int number : commonestFirst) {
+            byte[] value = values.get(number);
+            starts.add(out.endByte());
+            out.putBytes(value, 0, value.length);
+        }
+        starts.add(out.endByte());
 
         int bodyAt = TABLE_AT + starts.size() * ROW_BYTES;
-        byte[] packed = new byte[bodyAt + out.size() + Long.BYTES];
-        System.arraycopy(out.bytes(), 0, packed, bodyAt, out.size());
+        byte[] packed = new byte[bodyAt + starts.getLast() + Long.BYTES];
+        System.arraycopy(out.bytes(), 0, packed, bodyAt, starts.getLast());
         Sections.putInt(packed, 0, chunks);
         for (int row = 0; row < starts.size(); row++)
             Sections.putInt(packed, TABLE_AT + row * ROW_BYTES, bodyAt + starts.get(row));

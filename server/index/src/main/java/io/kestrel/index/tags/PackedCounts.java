@@ -4,9 +4,6 @@ import static io.kestrel.index.tags.Sections.intAt;
 
 import io.kestrel.index.encoding.ContentDigest;
 import io.kestrel.index.encoding.TermProbe;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -14,13 +11,14 @@ import java.util.zip.CRC32C;
  * The least of a partition that answers a limit exactly: its names, and their counts and sums, without positions. It exists only in
  * memory, and {@link CountPacker} makes it. See journal/packed-counts.md.
  *
- * <p>A name leaves out what it shares with the one before, and the rest is a number in the base of its chunk's alphabet. Equal counts
- * are kept once, as a value. A look-up checks all the bytes that its answer rests on.
+ * <p>A chunk's names have one length, and chunks of shorter ones come first. Equal counts are kept once, as a value. Values are numbered from the most common down, and an entry has its value's number in
+ * a Rice code. A look-up checks all the bytes that its answer rests on.
  *
  * <pre>
  * packed = chunks:4 (at:4 checksum:4){chunks + 1 + values + 1} chunk* emptyName:4 value* zeros:8
- * chunk  = firstLength:4 first entries:1 leastShared:4 leastLength:4 sharedBits:1 lengthBits:1 valueBits:1 base-1:1 alphabet bits
- * bits   = value (shared length value digits)*
+ * chunk  = firstLength:4 first namesAt:4 entries-1:1 areNumbered:1 lowBits:1 low* high* names
+ * high   = so many ones, and a zero
+ * names  = {@link NumberedNames} or {@link FrontCodedNames}
  * </pre>
  */
 final class PackedCounts {
@@ -33,34 +31,9 @@ final class PackedCounts {
 
     static final int TABLE_AT = Integer.BYTES;
     static final int ROW_BYTES = 2 * Integer.BYTES;
-    /** One read of a word yields at least so many, wherever in a byte they begin. */
-    static final int WORD_BITS = 56;
-
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int NO_VALUE = -1;
-
-    /** For each base, the bits of a number with so many digits, up to the most that a word holds. */
-    private static final int[][] DIGIT_BITS = new int[257][];
-
-    static {
-        for (int base = 2; base < DIGIT_BITS.length; base++) {
-            int[] bits = new int[WORD_BITS + 1];
-            int digits = 0;
-            for (long numbers = 1; numbers <= (1L << WORD_BITS) / base; numbers *= base)
-                bits[++digits] = bitsFor(numbers * base - 1);
-            DIGIT_BITS[base] = Arrays.copyOf(bits, digits + 1);
-        }
-    }
+    static final int NO_ENTRY = -1;
 
     private PackedCounts() {}
-
-    static int[] digitBits(int base) {
-        return DIGIT_BITS[base];
-    }
-
-    static int bitsFor(long most) {
-        return Long.SIZE - Long.numberOfLeadingZeros(most);
-    }
 
     /** @param position stands for the last position of each type that is added to the probe */
     static Outcome search(byte[] packed, TermProbe probe, long position) {
@@ -70,7 +43,7 @@ final class PackedCounts {
             int chunk = chunkFor(packed, chunks, probe);
             if (!isSound(packed, chunk)) return Outcome.DAMAGED;
             value = valueIn(packed, start(packed, chunk), probe);
-            if (value == NO_VALUE) return Outcome.ABSENT;
+            if (value == NO_ENTRY) return Outcome.ABSENT;
             value += chunks + 1;
             if (!isSound(packed, value)) return Outcome.DAMAGED;
         } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
@@ -104,66 +77,31 @@ final class PackedCounts {
         for (int high = chunks - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;
             int first = start(packed, middle) + Integer.BYTES;
-            int end = first + intAt(packed, first - Integer.BYTES);
-            if (Arrays.compareUnsigned(packed, first, end, probe.name(), 0, probe.length()) <= 0) low = middle;
+            int length = intAt(packed, first - Integer.BYTES);
+            int order = length == probe.length()
+                    ? Arrays.compareUnsigned(packed, first, first + length, probe.name(), 0, length)
+                    : length - probe.length();
+            if (order <= 0) low = middle;
             else high = middle - 1;
         }
         return low;
     }
 
     private static int valueIn(byte[] packed, int chunkAt, TermProbe probe) {
-        byte[] name = probe.name();
+        if (intAt(packed, chunkAt) != probe.length()) return NO_ENTRY;
         int first = chunkAt + Integer.BYTES;
-        int at = first + intAt(packed, chunkAt);
-        int entries = Byte.toUnsignedInt(packed[at]);
-        int leastShared = intAt(packed, at + 1);
-        int leastLength = intAt(packed, at + 5);
-        int sharedBits = packed[at + 9];
-        int lengthBits = packed[at + 10];
-        int valueBits = packed[at + 11];
-        int base = Byte.toUnsignedInt(packed[at + 12]) + 1;
-        int alphabet = at + 13;
-        int[] digitBits = DIGIT_BITS[base];
-        int wordDigits = digitBits.length - 1;
-        long bit = (long) (alphabet + base) * Byte.SIZE;
+        int at = first + probe.length();
+        int namesAt = at + intAt(packed, at);
+        int entries = Byte.toUnsignedInt(packed[at + 4]) + 1;
+        int entry = packed[at + 5] == 1
+                ? NumberedNames.find(packed, first, namesAt, entries, probe)
+                : FrontCodedNames.find(packed, first, namesAt, entries, probe);
+        if (entry == NO_ENTRY) return NO_ENTRY;
 
-        // Every entry so far is less than the name, and the last has this much in common with it.
-        int matched = Arrays.mismatch(packed, first, at, name, 0, probe.length());
-        if (matched < 0) return (int) bits(packed, bit, valueBits);
-        if (Arrays.compareUnsigned(packed, first + matched, at, name, matched, probe.length()) > 0) return NO_VALUE;
-        bit += valueBits;
-
-        for (int entry = 1; entry < entries; entry++) {
-            long head = bits(packed, bit, sharedBits + lengthBits);
-            int shared = leastShared + (int) (head & ((1L << sharedBits) - 1));
-            int length = leastLength + (int) (head >>> sharedBits);
-            long valueAt = bit + sharedBits + lengthBits;
-            long digitsAt = valueAt + valueBits;
-            bit = digitsAt;
-            int own = length - shared;
-            for (; own > wordDigits; own -= wordDigits) bit += digitBits[wordDigits];
-            bit += digitBits[own];
-            if (shared > matched) continue;
-            if (shared < matched) return NO_VALUE;
-
-            long digits = 0;
-            for (int left = 0; matched < length; matched++, left--, digits /= base) {
-                if (matched == probe.length()) return NO_VALUE;
-                if (left == 0) {
-                    left = Math.min(wordDigits, length - matched);
-                    digits = bits(packed, digitsAt, digitBits[left]);
-                    digitsAt += digitBits[left];
-                }
-                int order = Byte.compareUnsigned(packed[alphabet + (int) (digits % base)], name[matched]);
-                if (order > 0) return NO_VALUE;
-                if (order < 0) break;
-            }
-            if (matched == length && matched == probe.length()) return (int) bits(packed, valueAt, valueBits);
-        }
-        return NO_VALUE;
-    }
-
-    private static long bits(byte[] packed, long bit, int count) {
-        return ((long) WORD.get(packed, (int) (bit >>> 3)) >>> (bit & 7)) & ((1L << count) - 1);
+        int lowBits = packed[at + 6];
+        long lowsAt = (at + 7L) * Byte.SIZE;
+        long highAt = Bits.afterZeros(packed, lowsAt + (long) entries * lowBits, entry);
+        long high = Bits.afterZeros(packed, highAt, 1) - 1 - highAt;
+        return (int) ((high << lowBits) | Bits.get(packed, lowsAt + (long) entry * lowBits, lowBits));
     }
 }

@@ -25,13 +25,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Chooses which parts of the runs are held in memory. What saves the most reads for each byte gets room first, and is loaded first:
  * the younger runs' filters and fences, the oldest run's fences, the blocks that the operator has asked for, what the {@link TagDemand}
- * calls for, the oldest run's filters, and then blocks, youngest first.
+ * calls for, the oldest run's filters, and then blocks, youngest first. Counts that lack room take that of the filters beside
+ * them.
  */
 final class Residency {
     private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
     private static final List<Part> STORED = List.of(Part.FENCES, Part.FILTER, Part.BLOCKS);
     /** Loading takes minutes, so a need that has its room keeps it against any that would not save this much more. */
     private static final int INCUMBENTS_LEAD = 2;
+
+    /** A filter saves a search of packed counts, and a read costs about as much as this many of those. */
+    private static final int SEARCHES_PER_READ = 128;
 
     /** A part that has room in memory, and is not there yet. */
     record Load(Run run, int number, Part part) {
@@ -107,7 +111,8 @@ final class Residency {
         if (!hasRoomFor(runs)) meet(savings, runs, plan);
         offerOldFilters(oldest, all(oldest), plan);
         for (Run run : runs.reversed()) plan.offer(run, Part.BLOCKS, all(run));
-        runs.forEach(plan::dropTheRest);
+        plan.dropTheRest(oldest, Set.of(Part.BLOCKS));
+        for (Run run : runs.subList(1, runs.size())) plan.dropTheRest(run, Set.of(Part.BLOCKS, Part.FILTER));
         return plan.loads;
     }
 
@@ -135,21 +140,31 @@ final class Residency {
     }
 
     private static long bytesFor(Need need, List<Run> runs) {
+        return bytesFor(need.prefix, need.part, need.part == Part.COUNTS ? runs : runs.subList(0, 1));
+    }
+
+    private static long bytesFor(byte[] prefix, Part part, List<Run> runs) {
         long bytes = 0;
-        for (Run run : need.part == Part.COUNTS ? runs : runs.subList(0, 1))
-            bytes += beginning(run, need.prefix).stream()
-                    .mapToLong(number -> run.partitions().get(number).bytes(need.part))
+        for (Run run : runs)
+            bytes += beginning(run, prefix).stream()
+                    .mapToLong(number -> run.partitions().get(number).bytes(part))
                     .sum();
         return bytes;
     }
 
     private void offerCounts(byte[] prefix, List<Run> runs, Plan plan) {
         boolean isFirst = incumbents.isEmpty();
-        long lacking = 0;
-        for (Run run : runs.reversed()) {
-            BitSet wanted = beginning(run, prefix);
-            wanted.andNot(plan.granted(run, Part.BLOCKS));
-            lacking += plan.offer(run, Part.COUNTS, wanted);
+        long lacking = offerCountsOnce(prefix, runs, plan);
+        if (lacking > 0) {
+            long allBytes = bytesFor(prefix, Part.COUNTS, runs);
+            for (Run run : runs.subList(1, runs.size())) {
+                // Packed counts rule a name out too. The filter of a small run frees too little for what that costs.
+                if (bytesFor(prefix, Part.FILTER, List.of(run)) * SEARCHES_PER_READ < allBytes) continue;
+                BitSet packed = beginning(run, prefix);
+                packed.and(plan.granted(run, Part.COUNTS));
+                lacking -= plan.withdraw(run, Part.FILTER, packed, lacking);
+            }
+            lacking = offerCountsOnce(prefix, runs, plan);
         }
         if (lacking == 0 || !isFirst || Arrays.equals(prefix, reportedPrefix)) return;
         reportedPrefix = prefix;
@@ -157,6 +172,16 @@ final class Residency {
                 "The counts of tags that begin with '{}' would need about {} MiB more of --index-memory-mib. Those are read from the disk.",
                 new String(prefix, 1, prefix.length - 1, StandardCharsets.UTF_8),
                 Math.ceilDiv(lacking, 1 << 20));
+    }
+
+    private static long offerCountsOnce(byte[] prefix, List<Run> runs, Plan plan) {
+        long lacking = 0;
+        for (Run run : runs.reversed()) {
+            BitSet wanted = beginning(run, prefix);
+            wanted.andNot(plan.granted(run, Part.BLOCKS));
+            lacking += plan.offer(run, Part.COUNTS, wanted);
+        }
+        return lacking;
     }
 
     /** Packed counts rule a name out too, and exactly. */
@@ -227,15 +252,28 @@ final class Residency {
             return lacking;
         }
 
-        /** A new run's blocks answer until its counts have been packed. */
-        void dropTheRest(Run run) {
+        /** Takes its grants back until so many bytes are free, and returns how many that has freed. */
+        long withdraw(Run run, Part part, BitSet partitions, long bytes) {
+            BitSet given = granted(run, part);
+            long freed = 0;
+            for (int i = partitions.nextSetBit(0); i >= 0 && freed < bytes; i = partitions.nextSetBit(i + 1)) {
+                if (given.get(i)) freed += run.partitions().get(i).bytes(part);
+                given.clear(i);
+            }
+            loads.removeIf(load -> load.run.equals(run) && load.part == part && !given.get(load.number));
+            room += freed;
+            return freed;
+        }
+
+        /** @param untilPacked the parts that answer until counts that have room have been packed */
+        void dropTheRest(Run run, Set<Part> untilPacked) {
             BitSet packed = granted(run, Part.COUNTS);
             for (Part part : Part.values()) {
                 BitSet given = granted(run, part);
                 for (int i = given.nextClearBit(0); i < run.partitions().size(); i = given.nextClearBit(i + 1)) {
                     RunPartition partition = run.partitions().get(i);
                     boolean isAwaited = packed.get(i) && partition.held(Part.COUNTS) == null;
-                    if (part != Part.BLOCKS || !isAwaited) partition.hold(part, null);
+                    if (!isAwaited || !untilPacked.contains(part)) partition.hold(part, null);
                 }
             }
         }

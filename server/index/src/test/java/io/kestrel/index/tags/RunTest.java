@@ -1,11 +1,13 @@
 package io.kestrel.index.tags;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.index.SimulatedFiles;
 import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.TagNeed;
 import io.kestrel.index.encoding.TermProbe;
 import io.kestrel.index.encoding.TypeCodes;
 import io.kestrel.index.encoding.TypeCounts;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -136,6 +139,63 @@ class RunTest {
             packed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
         }
         assertThat(damaged).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fan:%012x, 0xFFFFFFFFFFFF, 5.3", "user%d, 2000000, 2.0", "%x/cart/of/a/long/name, 0xFFFFFF, 17"})
+    void idsPackIntoLittleMoreThanTheirEntropyAndNoneIsTakenForAnother(String pattern, long ids, double mostBytes)
+            throws IOException {
+        var random = new SplittableRandom(1);
+        var postings = new TreeMap<byte[], List<Posting>>(Arrays::compareUnsigned);
+        List<byte[]> asked = new ArrayList<>();
+        for (int n = 0; n < 12_000; n++) {
+            long id = random.nextLong(ids);
+            for (long near = id; near < id + 3; near++)
+                asked.add(pattern.formatted(near).getBytes(UTF_8));
+            postings.put(pattern.formatted(id).getBytes(UTF_8), List.of(new Posting(n % 100 < 90 ? 1 : n % 37, 1)));
+        }
+        for (byte[] name : List.copyOf(asked.subList(0, 300))) {
+            asked.add(Arrays.copyOf(name, name.length - 1));
+            for (byte letter : LETTERS) {
+                asked.add(name.clone());
+                asked.getLast()[random.nextInt(name.length)] = letter;
+            }
+        }
+
+        byte[] packed = CountPacker.pack(new Listed(postings));
+
+        assertThat((double) packed.length / postings.size()).isLessThan(mostBytes);
+        var probe = new TermProbe();
+        for (byte[] name : asked) {
+            assertThat(PackedCounts.search(packed, probe.aimAt(name, 0, name.length), 1))
+                    .isNotEqualTo(PackedCounts.Outcome.DAMAGED);
+            assertThat(countsOf(probe.found)).isEqualTo(countsOf(postings.getOrDefault(name, List.of())));
+        }
+    }
+
+    @Test
+    void countsThatLackRoomTakeThatOfTheFiltersBesideThem() throws IOException {
+        var random = new SplittableRandom(1);
+        List<Run> runs = new ArrayList<>();
+        long bytes = 0;
+        for (int n = 0; n < 2; n++) {
+            var postings = new TreeMap<byte[], List<Posting>>(Arrays::compareUnsigned);
+            while (postings.size() < 60_000)
+                postings.put("f%012x".formatted(random.nextLong(1L << 48)).getBytes(UTF_8), List.of(new Posting(1, 1)));
+            runs.add(write(n, n + 1, new Listed(postings)));
+            for (RunPartition partition : runs.getLast().partitions()) {
+                partition.hold(Part.COUNTS, runs.getLast().read(partition, Part.COUNTS));
+                bytes += partition.bytes(Part.COUNTS) + partition.bytes(Part.FENCES);
+            }
+        }
+        var demand = new TagDemand(folder);
+        demand.adopt(List.of(new TagNeed(new byte[] {'f'}, true, 100, 100, 100)));
+
+        for (var load : new Residency(IndexOptions.TINY, bytes).plan(runs, demand.savings())) load.perform();
+
+        assertThat(runs)
+                .flatMap(Run::partitions)
+                .allMatch(partition -> partition.held(Part.COUNTS) != null && partition.held(Part.FILTER) == null);
     }
 
     private static Map<Integer, Long> countsOf(List<Posting> postings) {
