@@ -13,7 +13,7 @@ This outline keeps them out of each other's way. A part that is not built by the
 | What was picked | An `AppendPart`, flag 4 | Planned |
 | "None fits", and other refusals of a pick | Reasons 5, 6 and 7 of a closed key | Planned |
 | Erasures | Rows that begin with `x` | Planned |
-| The salt | 16 bytes at the start of the private section, in a batch whose header says 6 | Planned |
+| The salt | 16 bytes at the start of the private section, in a batch whose header says 6 | Built |
 
 First bytes of row keys that are taken: `c` (consumers), `e`, `f`, `p` and `x`.
 
@@ -43,7 +43,7 @@ events as today: a digest of them would outlive an erasure. Deriving the tags fr
 
 ## Erasures
 
-    'x' 'b' firstPosition:8       oldHash:16 newHash:16 salt:16 erased events, as a bitmap     one row for a batch, replaced by a later erasure of it
+    'x' 'b' firstPosition:8       oldHash:16 newHash:16 erased events, as a bitmap             one row for a batch, replaced by a later erasure of it
     'x' 'n' number:8              time, token, events, how far it has been listed             one for a call, without its query
 
 Headers, chain hashes and lengths stay, and the row vouches for the changed body. It names the batch by its old hash, so it touches nothing in another history.
@@ -60,8 +60,17 @@ under its hash. An erasure replaces them by their own hash, on which all nodes a
 | In a control record | Records go into the index, which would keep the old salt. |
 | **At the start of the private section** | It is hashed already, never goes to a subscriber, and is rewritten with the body. |
 
-It costs 16 bytes a batch, which is 0.1% of the on-sale's. Two traps: imports are run on each voter apart and must give equal bytes, so they need a salt that
-is derived from a secret of that import; and a simulation must draw it from its seed. Batches of earlier formats stay guessable, which the guide must say.
+It costs 16 bytes a batch, which is 0.1% of the on-sale's, and one draw from `SecureRandom`: 0.23 µs of processor time for a batch, in a loop of its own.
+A simulation draws it from its seed (`NodeEnvironment.secrets`). Only the leader salts, and only a batch that has events. Every other batch still says format 4:
+
+- A batch of control records has nothing to erase, and every voter must make the same bytes of a founding's rules.
+- **An import has no salt.** It runs on each voter apart, and its hashes depend on the lines alone. A salt that is derived from the lines can be guessed along with
+  them, so it would take a secret that the operator gives to every run. That can be added without a new format, since each batch says whether it has one.
+
+So imported batches, and those of earlier formats, stay guessable, which a guide to erasure must say.
+
+The first outline kept the new salt in the erasure's row. That was wrong: a row stays in the log for good, and with its salt and its hash anyone could test guesses
+at what a *second* erasure takes from that batch. The salt must only ever lie in the batch.
 
 The salt is of no use without erasure, but cannot be added to old batches later. So it belongs in format 6 even if erasure is not built in time.
 

@@ -13,7 +13,7 @@ public final class BatchBuilder {
 
     public BatchBuilder(long afterPosition, int expectedBytes) {
         this.afterPosition = afterPosition;
-        writer = new BatchWriter(expectedBytes, true);
+        writer = new BatchWriter(expectedBytes, true, null);
     }
 
     /** Begins with the events of a batch that was sealed too early, so that more can join them. */

@@ -8,6 +8,8 @@ import io.kestrel.log.field.FieldWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers appends and control records into batches, one after another. One thread uses it, and makes no object for an append. */
 public final class BatchWriter {
@@ -16,6 +18,8 @@ public final class BatchWriter {
      * compressed later, as a whole.
      */
     private static final int LEAST_COMPRESSED_BYTES = 2 << 10;
+
+    private static final byte[] NO_SALT = {};
 
     /** The events before those in {@link #events}. */
     private final List<BlockPacker> packers = new ArrayList<>();
@@ -27,6 +31,7 @@ public final class BatchWriter {
     private boolean packsAhead;
 
     private final boolean isImport;
+    private final @Nullable RandomGenerator salts;
     private final FieldWriter events;
     private final PrivateSection.Writer privateSection = new PrivateSection.Writer();
     private int eventCount;
@@ -38,12 +43,19 @@ public final class BatchWriter {
 
     private String writer = "";
 
+    /** Its batches have no salt, so whoever writes the same comes to the same hashes. */
     public BatchWriter() {
-        this(0, false);
+        this(0, false, null);
+    }
+
+    /** Salts each batch that has events, if its format allows. Nobody must be able to foresee the generator's bytes. */
+    public BatchWriter(RandomGenerator salts) {
+        this(0, false, salts);
     }
 
     /** @param isImport if so, each voter makes these batches by itself, and all must come to the same bytes */
-    BatchWriter(int expectedBytes, boolean isImport) {
+    BatchWriter(int expectedBytes, boolean isImport, @Nullable RandomGenerator salts) {
+        this.salts = salts;
         this.isImport = isImport;
         events = new FieldWriter(Math.min(expectedBytes, BlockPacker.PART_BYTES));
     }
@@ -117,7 +129,7 @@ public final class BatchWriter {
         events.varlong(timestampMillis);
     }
 
-    /** What {@link Batch#plainBytes} would be if it were sealed now. */
+    /** What {@link Batch#plainBytes} would be if it were sealed now, but for a salt. */
     public int sizeBytes() {
         return Batch.HEADER_BYTES + packersBytes + events.size() + privateSection.sizeBytes();
     }
@@ -148,10 +160,11 @@ public final class BatchWriter {
         // See ChainHead.isBefore for why a batch with no events must be later.
         long timestamp = Math.max(timestampMillis, previous.timestampMillis() + (eventCount == 0 ? 1 : 0));
         int count = eventCount;
-        int plainBytes = sizeBytes();
+        byte[] salt = drawSalt(format);
+        int plainBytes = sizeBytes() + salt.length;
         boolean compresses = plainBytes - Batch.HEADER_BYTES >= LEAST_COMPRESSED_BYTES;
         if (eventCount > packersEvents) cut(compresses);
-        packers.add(new BlockPacker(privateSection.take(), 0, compresses, isImport));
+        packers.add(new BlockPacker(privateSection.take(salt), 0, compresses, isImport));
         List<BlockPacker> parts = List.copyOf(packers);
         packers.clear();
         eventCount = packersEvents = packersBytes = 0;
@@ -162,7 +175,14 @@ public final class BatchWriter {
                 count,
                 plainBytes,
                 new ChainHead(previous.position() + count, ChainHash.ZERO, timestamp),
-                packsAhead);
+                salt.length > 0 ? EntryFormat.SALTED_BATCHES : Math.min(format, EntryFormat.COMPRESSED_BATCHES));
+    }
+
+    private byte[] drawSalt(int format) {
+        if (salts == null || eventCount == 0 || format < EntryFormat.SALTED_BATCHES) return NO_SALT;
+        byte[] salt = new byte[PrivateSection.SALT_BYTES];
+        salts.nextBytes(salt);
+        return salt;
     }
 
     /** A batch that lacks only its hash, which any thread may give it. */
@@ -171,14 +191,14 @@ public final class BatchWriter {
         private final int count;
         private final int plainBytes;
         private final ChainHead end;
-        private final boolean hasBlocks;
+        private final int format;
 
-        private Unsealed(List<BlockPacker> parts, int count, int plainBytes, ChainHead end, boolean hasBlocks) {
+        private Unsealed(List<BlockPacker> parts, int count, int plainBytes, ChainHead end, int format) {
             this.parts = parts;
             this.count = count;
             this.plainBytes = plainBytes;
             this.end = end;
-            this.hasBlocks = hasBlocks;
+            this.format = format;
         }
 
         /** The head that it will have, but with no hash. */
@@ -193,12 +213,13 @@ public final class BatchWriter {
         public Batch seal(ChainHead previous, long term) {
             check(previous.position() + count == end.position(), "a batch is sealed onto another than it was made for");
             long timestamp = end.timestampMillis();
-            if (!hasBlocks) return sealAsRecords(parts, count, plainBytes, previous, term, timestamp);
+            if (format < EntryFormat.COMPRESSED_BATCHES)
+                return sealAsRecords(parts, count, plainBytes, previous, term, timestamp);
 
             byte[] header = new byte[Batch.HEADER_BYTES];
             byte[][] plain = new byte[parts.size()][];
             Arrays.setAll(plain, part -> parts.get(part).plain);
-            Batch.writeHeader(header, EntryFormat.COMPRESSED_BATCHES, count, previous, term, timestamp, plain);
+            Batch.writeHeader(header, format, count, previous, term, timestamp, plain);
             return new Batch(
                     header,
                     () -> new BlockBody(

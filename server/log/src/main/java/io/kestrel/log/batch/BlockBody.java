@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body of format 4: {@link StoredBlock}s of events, and then one of no events, which holds the {@link PrivateSection}. The hash
+ * The body from format 4 on: {@link StoredBlock}s of events, and then one of no events, which holds the {@link PrivateSection}. The hash
  * covers the rest of the header and the plain content of the blocks, so it does not depend on how they are cut or compressed.
  *
  * <p>A block is unpacked when it is first wanted. Threads that race for one each unpack it, which does no harm.
@@ -150,7 +150,7 @@ final class BlockBody implements BatchBody {
 
     @Override
     public long scan(Batch.Visitor visitor, long after, BooleanSupplier goOn) {
-        var keys = new PrivateSection.Keys(privateSection(), Batch.firstPositionIn(bytes));
+        var keys = new PrivateSection.Keys(privateFields(), Batch.firstPositionIn(bytes));
         long position = after;
         for (int number = numberOfBlockAt(after + 1); number < blocks.size(); number++) {
             EventBlock block = block(number);
@@ -167,12 +167,12 @@ final class BlockBody implements BatchBody {
 
     @Override
     public void forEachPart(AppendPart part, AppendPart.Visitor visitor) {
-        new PrivateSection.Keys(privateSection(), Batch.firstPositionIn(bytes)).visitAll(part, visitor);
+        new PrivateSection.Keys(privateFields(), Batch.firstPositionIn(bytes)).visitAll(part, visitor);
     }
 
     @Override
     public void forEachControlRecord(Consumer<ControlRecord> action) {
-        ControlCodec.forEach(PrivateSection.controlRecords(privateSection()), action);
+        ControlCodec.forEach(PrivateSection.controlRecords(privateFields()), action);
     }
 
     private int numberOfBlockAt(long position) {
@@ -193,6 +193,12 @@ final class BlockBody implements BatchBody {
         EventBlock block = stored.unpack();
         if (!staysPacked) unpacked[slot] = block;
         return block;
+    }
+
+    private ByteRange privateFields() {
+        return EntryFormat.ofBatch(bytes) < EntryFormat.SALTED_BATCHES
+                ? privateSection()
+                : PrivateSection.afterSalt(privateSection());
     }
 
     private ByteRange privateSection() {

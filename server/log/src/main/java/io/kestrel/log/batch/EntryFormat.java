@@ -21,10 +21,12 @@ public final class EntryFormat {
     public static final int EXTENDED_RECORDS = 5;
 
     /**
-     * Delays count elapsed time, and control records, rows and barriers may have kinds and fields that format 5 lacks. A batch
-     * keeps its layout.
+     * Delays count elapsed time, and control records, rows and barriers may have kinds and fields that format 5 lacks.
      */
     public static final int ELAPSED_TIME = 6;
+
+    /** A batch's {@link PrivateSection} may begin with a salt. One that has none is still written in format 4. */
+    public static final int SALTED_BATCHES = 6;
 
     public static final int OLDEST = EVENTS_ONLY;
 

@@ -8,14 +8,19 @@ import io.kestrel.log.field.FieldWriter;
  * What a batch holds that is not for its events' readers.
  *
  * <pre>
- * appendsBytes append* {@link ControlRecord}*
+ * [salt:16] appendsBytes append* {@link ControlRecord}*
  * append = flags [skippedEvents] eventCount keyLength key (partLength part)*
  * </pre>
  *
  * The lowest flag announces a count of the imported events before this append that are in none. Each other one announces an
  * {@link AppendPart}. The flags take one byte.
+ *
+ * <p>A batch has a salt if its header says format 6. It is random, and is given to no reader of events. So nobody can test guesses at
+ * an event's data against the batch's hash, once the data and the salt are gone.
  */
 public final class PrivateSection {
+    static final int SALT_BYTES = 16;
+
     private static final int SKIPS_EVENTS = 1;
 
     public interface KeyVisitor {
@@ -61,8 +66,9 @@ public final class PrivateSection {
         }
 
         /** Leaves it empty. */
-        byte[] take() {
-            var out = new FieldWriter(sizeBytes());
+        byte[] take(byte[] salt) {
+            var out = new FieldWriter(salt.length + sizeBytes());
+            out.raw(salt);
             out.varint(appends.size());
             out.raw(appends.array(), 0, appends.size());
             out.raw(records.array(), 0, records.size());
@@ -130,6 +136,13 @@ public final class PrivateSection {
             firstPosition = lastPosition + 1 + ((flags & SKIPS_EVENTS) == 0 ? 0 : in.varint());
             lastPosition = firstPosition + in.varint() - 1;
         }
+    }
+
+    /** What the other methods take. */
+    static ByteRange afterSalt(ByteRange section) {
+        var in = section.reader();
+        in.take(SALT_BYTES);
+        return new ByteRange(section.array(), in.take(0), section.to());
     }
 
     static ByteRange controlRecords(ByteRange section) {

@@ -91,7 +91,7 @@ final class CommitLoop implements AutoCloseable {
 
     private final Consumer<PendingAppend> resolveAgain;
     private final Epochs epochs;
-    private final BatchWriter draft = new BatchWriter();
+    private final BatchWriter draft;
     private final Proposer proposer;
     private final Runner loop;
     private final AtomicLong rounds = new AtomicLong();
@@ -118,6 +118,7 @@ final class CommitLoop implements AutoCloseable {
             Deadlines deadlines,
             Consumer<Throwable> onFatal) {
         this.env = deadlines.env();
+        this.draft = new BatchWriter(env.secrets());
         this.dueNanos = env.nanoTime();
         this.eventlessDueNanos = env.nanoTime();
         this.tuning = tuning;

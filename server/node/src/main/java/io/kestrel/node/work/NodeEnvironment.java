@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /**
  * The clock, the threads and the randomness of the path of an append, which reaches for none by itself. So a simulation can run a whole
@@ -17,6 +18,9 @@ public interface NodeEnvironment {
 
     /** Another process draws others. It is no secret. */
     long randomLong();
+
+    /** For bytes that nobody can foresee. */
+    RandomGenerator secrets();
 
     /** It has yet to be started. */
     Runner newLoop(String name, Loop.Turn turn, Consumer<Throwable> onFatal);

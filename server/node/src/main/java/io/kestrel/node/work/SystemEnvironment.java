@@ -1,6 +1,7 @@
 package io.kestrel.node.work;
 
 import io.kestrel.index.query.TimeLimit;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** The machine's own clock and threads. */
 final class SystemEnvironment implements NodeEnvironment {
@@ -22,6 +24,14 @@ final class SystemEnvironment implements NodeEnvironment {
     @Override
     public long randomLong() {
         return ThreadLocalRandom.current().nextLong();
+    }
+
+    @Override
+    public RandomGenerator secrets() {
+        var secrets = new SecureRandom();
+        // The first draw seeds it, which a new leader's first batch should not wait for.
+        secrets.nextBytes(new byte[1]);
+        return secrets;
     }
 
     @Override

@@ -18,10 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process. Each of its threads is a series of steps on the {@link Timeline}, which may be held up, and ends with it. */
@@ -153,6 +155,12 @@ final class SeededProcess implements NodeEnvironment {
     @Override
     public long randomLong() {
         return world.dice.any();
+    }
+
+    /** Apart from the dice, so that a salt changes no seed's course. */
+    @Override
+    public RandomGenerator secrets() {
+        return new SplittableRandom(originNanos);
     }
 
     @Override
