@@ -51,6 +51,31 @@ Three loops were cheapest, but 68% busy, which leaves too little for a higher ra
 
 The nodes' collectors paused about 100 times each in a run, for 0.4 ms at the median and 7 to 14 ms at most, start and audit included. Their threads took under 2 µs an append in all.
 
+## Ticks that grow with a backlog
+
+On the aged log a commit takes 20 ms while the cores are full, and over 100 in the crowd's second. Loops still woke every millisecond or so, and nearly
+every call had a packet of its own. What a longer tick saves was measured in one run of `onsale --scale 0.125` on five cores, in which the tick of all processes
+changed every 1.3 s. These are the medians of five turns each. With a switch that did nothing, the turns differed by 4%.
+
+| Tick, ms | Clients and load, µs an append | Gateways | The fronts' pools | A hold's median, ms |
+|---|--:|--:|--:|--:|
+| 0.4, stretched as before | 46 | 30 | 15 | 8.6 |
+| 1 | 44 | 28 | 14 | 9.6 |
+| 2.5 | 41 | 23 | 11 | 13 |
+| 5 | 36 | 18 | 6 | 19 |
+| 10 | 32 | 15 | 3 | 36 |
+
+So cores can be bought with time, and that is cheap only while commits wait anyway. A loop now adds a quarter of what its commits take beyond 8 ms, and at most 8 ms. It
+does so only while its naps end late, since a slow disk or a distant voter is no reason.
+
+| Switched every 3 s within one run | Before | After |
+|---|---|---|
+| `--scale 0.22`, cores 90% busy: holds' median, p90 and p99, ms | 19, 44, 94 | 18, 36, 70 |
+| `--rate 45000`, an overload: commits a second | 41,600 | 40,900 |
+
+The second row shows no gain: a loop that never gets to nap has long passes by itself. The price is that reads and deliveries on the same loop wait for the longer tick too, and that the
+client's timer of 10 ms takes up to 17 meanwhile. Napping even while tasks from other threads wait saved nothing more.
+
 ## What lost
 
 - **Reusing messages' arrays** ([the patch](paths/gateway-driver/spare-arrays.patch)) would have saved about 830 bytes an append. But an append now stays in that array until it is in the log.

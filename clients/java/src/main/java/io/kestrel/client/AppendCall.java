@@ -270,6 +270,10 @@ final class AppendCall extends Call<List<AppendResult>> {
         return reach;
     }
 
+    boolean hasCommitted() {
+        return settled[0] instanceof Committed;
+    }
+
     boolean lostToARival() {
         return settled[0] instanceof Conflict;
     }

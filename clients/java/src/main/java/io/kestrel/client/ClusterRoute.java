@@ -12,6 +12,7 @@ import io.kestrel.model.KeyLookup;
 import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.protocol.Wire;
+import io.kestrel.protocol.loop.Tick;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -209,9 +210,11 @@ final class ClusterRoute extends Route {
     @Override
     void succeeded(Call<?> call, long reach) {
         see(reach, call.answerTerm);
+        long tookNanos = System.nanoTime() - call.startedNanos;
         if (call instanceof AppendCall append && append.lostToARival()) counters.count(Counters.Of.CONFLICTS);
-        else if (!call.internal)
-            limits.of(call).onAnswer(call.kind == Call.Kind.APPEND, System.nanoTime() - call.startedNanos);
+        else if (!call.internal) limits.of(call).onAnswer(call.kind == Call.Kind.APPEND, tookNanos);
+        if (call instanceof AppendCall append && append.hasCommitted())
+            Tick.ofThisThread().committed(tookNanos);
         if (call.kind == Call.Kind.APPEND) appendAnsweredTick = loop.ticks();
         retries(call.kind).succeeded();
     }

@@ -51,7 +51,6 @@ public final class NappingIo implements IoHandler {
     private final IoHandler io;
     private final LongConsumer nap;
     private final AtomicInteger tasksFromOutside = new AtomicInteger();
-    private final Tick tick = new Tick();
     private long wokeNanos = System.nanoTime();
     /** How many more events the latest passes found than lone calls would have caused. */
     private int surplus;
@@ -71,6 +70,7 @@ public final class NappingIo implements IoHandler {
         boolean busy = surplus >= SURPLUS_TO_NAP;
         boolean waits = context.canBlock();
         if (busy) {
+            Tick tick = Tick.ofThisThread();
             long nowNanos = System.nanoTime();
             long leftNanos = TICK_NANOS + tick.stretchNanos() - (nowNanos - wokeNanos);
             // Even a loop that has work takes the shortest nap now and then, or Linux would never move it to a free

@@ -36,6 +36,53 @@ class TickTest {
         assertThat(tick.stretchNanos()).isLessThan(50_000);
     }
 
+    @Test
+    void aBacklogOnFullCoresStretchesItFurtherUpToALimit() {
+        work(100, 200_000, 7_000_000);
+        assertThat(tick.stretchNanos()).isLessThan(500_000);
+
+        work(100, 200_000, 24_000_000);
+        assertThat(tick.stretchNanos()).isBetween(3_900_000L, 4_000_000L);
+
+        work(100, 300_000, 5_000_000_000L);
+        assertThat(tick.stretchNanos()).isEqualTo(8_000_000);
+
+        work(20, 300_000, 7_000_000);
+        assertThat(tick.stretchNanos()).isLessThan(1_000_000);
+    }
+
+    @Test
+    void slowCommitsOnIdleCoresStretchNothing() {
+        work(100, 80_000, 200_000_000);
+
+        assertThat(tick.stretchNanos()).isZero();
+    }
+
+    @Test
+    void aBacklogIsForgottenWhenCommitsStop() {
+        work(100, 300_000, 200_000_000);
+
+        nap(100, 300_000);
+
+        assertThat(tick.stretchNanos()).isLessThan(1_000_000);
+    }
+
+    @Test
+    void ticksThatAreAllOfTheBacklogShrink() {
+        work(100, 300_000, 200_000_000);
+
+        for (int i = 0; i < 100; i++) work(1, 300_000, 5_000_000 + 2 * tick.stretchNanos());
+
+        assertThat(tick.stretchNanos()).isLessThan(1_000_000);
+    }
+
+    private void work(int passes, long lateNanos, long commitNanos) {
+        for (int pass = 0; pass < passes; pass++) {
+            nap(1, lateNanos);
+            for (int i = 0; i < 50; i++) tick.committed(commitNanos);
+        }
+    }
+
     private void nap(int times, long lateNanos) {
         for (int i = 0; i < times; i++) tick.napped(NAP, NAP + lateNanos);
     }

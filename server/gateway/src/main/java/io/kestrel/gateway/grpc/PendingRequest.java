@@ -19,6 +19,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
 import io.kestrel.protocol.direct.RepliesMessage;
+import io.kestrel.protocol.loop.Tick;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
     private final AdmissionControl admission;
     private final Consumer<PendingRequest> onDone;
     private long id;
+    private long arrivalNanos;
     private long answerBytes;
     private boolean admitted;
     private @Nullable UUID pinned;
@@ -63,6 +65,7 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
 
     /** Decodes it and hands it to the store. Returns true if it has its outcome already, and then never calls {@code onDone}. */
     boolean submit(RequestsReader.Slice bytes, @Nullable UUID pinned, Permit permit, long arrivalNanos) {
+        this.arrivalNanos = arrivalNanos;
         CompletableFuture<?> outcome;
         try {
             admission.requireHistory(pinned);
@@ -105,7 +108,10 @@ final class PendingRequest implements BiConsumer<Object, Throwable> {
         return answerBytes;
     }
 
+    /** On the event loop. */
     void release() {
+        if (result instanceof List<?> answers && answers.getFirst() instanceof AppendResult.Committed)
+            Tick.ofThisThread().committed(System.nanoTime() - arrivalNanos);
         if (admitted) admission.markAnswered();
         charge.release();
     }
