@@ -1,7 +1,11 @@
 package io.kestrel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.disks.DiskHealth;
+import io.kestrel.disks.FaultyDisk;
+import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.Name;
 import io.kestrel.index.rocks.RocksStore;
@@ -100,6 +104,24 @@ class FileRecordTest {
         Files.delete(folder.resolve("checked-files"));
 
         assertThat(isChecked()).isFalse();
+    }
+
+    /** An audit would leave it out of the record, and so be due again at the next start. */
+    @Test
+    void aTableThatCannotBeReadIntoTheRecordIsDamage(@TempDir Path undo) throws IOException {
+        Path table = files(".sst").getFirst();
+        Files.setLastModifiedTime(table, FileTime.fromMillis(1));
+        var health = new DiskHealth() {
+            @Override
+            public void beforeReadingRange(Path file, long from, long to) throws IOException {
+                if (file.toString().equals(table.toString())) throw new IOException("Input/output error");
+            }
+        };
+        Path onABadDisk = new FaultyDisk(undo, health, _ -> true).wrap(folder);
+
+        assertThatThrownBy(() -> RocksStore.inUse(onABadDisk, IndexOptions.TINY).close())
+                .isInstanceOf(DamagedIndexException.class)
+                .hasMessageContaining(String.valueOf(table.getFileName()));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.kestrel.index.rocks;
 
+import io.kestrel.index.api.DamagedIndexException;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.log.io.CheckedFile;
 import io.kestrel.log.io.DamagedFileException;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -63,9 +65,9 @@ public final class FileRecord implements CheckedFiles {
         var record = new FileRecord(folder);
         try {
             record.load();
-            if (!record.recognizesAll(namesOf(live))) {
+            if (record.firstDifference(namesOf(live)) instanceof String difference) {
                 if (CheckedMark.isIn(folder))
-                    LOG.warn("The index in {} has files that this release has not checked.", folder);
+                    LOG.warn("The index in {} has files that this release has not checked: {}.", folder, difference);
                 CheckedMark.dropFrom(folder);
                 record.takeAll(namesOf(live));
             }
@@ -87,15 +89,18 @@ public final class FileRecord implements CheckedFiles {
         record.saveUnlessShort();
     }
 
-    private synchronized boolean recognizesAll(Set<String> live) throws IOException {
-        if (!live.containsAll(tables)) return false;
+    /** In words, or null if the index has just the recorded tables. */
+    private synchronized @Nullable String firstDifference(Set<String> live) throws IOException {
+        for (String table : tables) {
+            if (!live.contains(table)) return table + " is gone";
+        }
         for (String table : live) {
-            if (!recognizes(table)) return false;
+            if (!recognizes(table)) return table + (altered.contains(table) ? " has changed" : " is new");
         }
         hasChanged |= tables.addAll(live);
         // One that is unknown is not used, and is made again from the tables.
         for (String derived : derivedFiles()) recognizes(derived);
-        return true;
+        return null;
     }
 
     /** It may have had another name: a table gets its own when it is ingested. */
@@ -128,11 +133,13 @@ public final class FileRecord implements CheckedFiles {
                 known.put(name, FileFingerprint.of(folder.resolve(name)));
             } catch (IOException e) {
                 if (!isDamage(e)) throw e;
+                if (live.contains(name))
+                    throw new DamagedIndexException("cannot read " + folder.resolve(name) + ": " + e.getMessage(), e);
             }
         }
     }
 
-    /** Whoever reads that file reports it. */
+    /** Whoever reads a derived file reports it. */
     private static boolean isDamage(IOException failure) {
         return failure instanceof NoSuchFileException || Disk.isUnreadable(failure);
     }
