@@ -176,7 +176,12 @@ class TlsTest extends SecureProcessTest {
                 .credentials(credentials)
                 .timeout(BRIEFLY)
                 .build()) {
-            return client.append(sale("B1", "eve"));
+            var sale = sale("B1", "eve");
+            AppendResult answer = client.append(sale);
+            // That answer comes from a timer, when the client's thread had no core. It says nothing about the node.
+            while (answer instanceof AppendResult.Unknown(String why) && why.contains("own thread was busy"))
+                answer = client.append(sale);
+            return answer;
         }
     }
 
