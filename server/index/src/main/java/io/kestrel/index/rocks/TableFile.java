@@ -46,7 +46,7 @@ final class TableFile implements Closeable {
     private static final int MOST_HEAP_BYTES = 64 << 10;
 
     private static final LZ4SafeDecompressor DECOMPRESSOR =
-            LZ4Factory.safeInstance().safeDecompressor();
+            LZ4Factory.fastestInstance().safeDecompressor();
 
     private final FileChannel file;
     private final long fileBytes;
