@@ -69,7 +69,7 @@ final class Merges extends AbstractEventListener {
                 store.settings.mergeRate,
                 new BusyCores(),
                 () -> !running.isEmpty(),
-                () -> !store.isDisconnecting() && store.uncompactedFiles() <= RocksStore.CALM_FILES);
+                () -> !store.isDisconnecting() && store.uncompactedFiles() <= RocksStore.MOST_FILES_TO_GIVE_WAY);
     }
 
     boolean areRunning() {

@@ -39,6 +39,9 @@ public final class RocksStore implements IndexStore {
     /** With more uncompacted files than this, merges are behind. */
     public static final int CALM_FILES = 40;
 
+    /** Up to this many, merges still give way on busy cores. At the highest rate a large merge always leaves more than the above. */
+    static final int MOST_FILES_TO_GIVE_WAY = 68;
+
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final long UNCAPPED_BYTES_PER_SECOND = 1L << 30;
     private static final int OPEN_FILES_OF_A_SCAN = 128;
