@@ -37,7 +37,7 @@ final class MergeCheck {
                 .sorted(Arrays::compareUnsigned)
                 .toList();
         this.beneath = plan.older().stream()
-                .filter(table -> overlaps(table, bounds.getFirst(), bounds.getLast()))
+                .filter(table -> MergePlan.overlaps(table, bounds.getFirst(), bounds.getLast()))
                 .toList();
         try (var inputs = new MergeInputs(folder, plan.runs(), new byte[0])) {
             this.firstKey = nextNeeded(inputs);
@@ -107,7 +107,7 @@ final class MergeCheck {
         if (beneath.isEmpty()) return false;
         byte[] name = key.toArray();
         for (LiveFileMetaData table : beneath) {
-            if (!overlaps(table, name, name)) continue;
+            if (!MergePlan.overlaps(table, name, name)) continue;
             try (var older = new MergeInputs(folder, List.of(List.of(table)), name)) {
                 if (older.isAt(key)) return older.entry().kind() != TableEntries.Kind.TOMBSTONE;
             } catch (NoSuchFileException mergedAwaySince) {
@@ -115,11 +115,6 @@ final class MergeCheck {
             }
         }
         return false;
-    }
-
-    private static boolean overlaps(LiveFileMetaData table, byte[] first, byte[] last) {
-        return Arrays.compareUnsigned(table.smallestKey(), last) <= 0
-                && Arrays.compareUnsigned(table.largestKey(), first) >= 0;
     }
 
     private synchronized void add(Output output) {

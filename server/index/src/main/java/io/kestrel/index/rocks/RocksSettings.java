@@ -97,7 +97,7 @@ final class RocksSettings implements AutoCloseable {
                 .setKeepLogFileNum(2);
         // A filter that did not fit a shard of the cache would be read anew for each look-up.
         boolean inPieces = options.cacheBytes() < 4 * options.memtableBytes();
-        // The first merge compresses them, and comes before there are twenty.
+        // The first merge compresses them.
         freshPostings = withTables(options, inPieces)
                 .setMergeOperator(joining)
                 .setCompressionType(CompressionType.NO_COMPRESSION);

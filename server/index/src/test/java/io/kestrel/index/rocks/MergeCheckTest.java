@@ -49,7 +49,7 @@ class MergeCheckTest {
             CheckedMark.putIn(folder);
             store.settings.database.setMergeOperator(wrong);
             store.reopen(bytes("seat"), _ -> true);
-            for (int flush = 0; flush < 20; flush++) store.ingest(write(store, "seat+x"));
+            for (int flush = 0; flush < MergePlan.MOST_RUNS; flush++) store.ingest(write(store, "seat+x"));
             awaitMerges(store);
 
             assertThatThrownBy(() -> store.get(bytes("seat"), _ -> true)).hasMessageContaining("a merge");
@@ -86,7 +86,13 @@ class MergeCheckTest {
                         }
                     }
                 }
-                store.ingest(write(store, String.join(" ", entries)));
+                // Most flushes have several files.
+                List<String> files = new ArrayList<>();
+                for (int part = 0, parts = 1 + flush % 3; part < parts; part++) {
+                    var share = entries.subList(entries.size() * part / parts, entries.size() * (part + 1) / parts);
+                    files.addAll(write(store, String.join(" ", share)));
+                }
+                store.ingest(files);
             }
             awaitMerges(store);
             expected.forEach((key, value) ->

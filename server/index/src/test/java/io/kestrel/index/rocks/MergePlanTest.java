@@ -59,6 +59,26 @@ class MergePlanTest {
         assertThat(written).as("bytes that merges wrote").isBetween(2 * flushed, 8 * flushed);
     }
 
+    /** Each flush has a file of postings and one of keys, and merges go at the pace that the pile of files gives them. */
+    @ParameterizedTest
+    @CsvSource({"110, 1.2", "650, 3"})
+    void anOnSaleOnALongLogIsRewrittenSeldom(int flushes, double mostTimes) throws Exception {
+        for (long size : new long[] {3000, 2300, 1800, 1400, 1050, 800, 620, 56, 56, 12, 2})
+            live.addFirst(table(levelOfANewTable(), size));
+        for (int tick = 0; tick < flushes; tick++) {
+            int level = levelOfANewTable();
+            live.addFirst(table(level, 17, new byte[] {1}, new byte[] {2}));
+            live.addFirst(table(level, 17, new byte[] {3}, new byte[] {4}));
+            long atTheTop = live.stream().filter(table -> table.level() == 0).count();
+            assertThat(atTheTop).isLessThan(100);
+            long speed = 44L << Math.clamp(Math.ceilDiv(atTheTop - RocksStore.CALM_FILES, 7), 0, 5);
+            merge(3, speed / Math.max(1, running.size()));
+        }
+
+        for (MergePlan plan : running) written += bytesOf(plan) - workLeft.get(plan);
+        assertThat(written / (34.0 * flushes)).isBetween(0.5, mostTimes);
+    }
+
     /** It overlaps every other, so it sinks only as far as levels are empty. */
     private int levelOfANewTable() {
         return Math.max(
@@ -77,7 +97,7 @@ class MergePlanTest {
             running.remove(plan);
             workLeft.remove(plan);
             written += bytesOf(plan);
-            int place = live.indexOf(plan.inputs().getFirst());
+            int place = plan.inputs().stream().mapToInt(live::indexOf).min().orElseThrow();
             live.subList(place, place + plan.inputs().size()).clear();
             // RocksDB cuts no table of level 0.
             long most = plan.outputLevel() == 0 ? Long.MAX_VALUE : FILE;
@@ -92,10 +112,14 @@ class MergePlanTest {
     }
 
     private LiveFileMetaData table(int level, long size) throws Exception {
+        return table(level, size, new byte[] {1}, new byte[] {4});
+    }
+
+    private LiveFileMetaData table(int level, long size, byte[] firstKey, byte[] lastKey) throws Exception {
         Constructor<?> make = LiveFileMetaData.class.getDeclaredConstructors()[0];
         make.setAccessible(true);
         byte[] none = {};
         return (LiveFileMetaData) make.newInstance(
-                none, level, "table " + names++, "", size, 0L, 0L, none, none, 0L, false, 0L, 0L, none);
+                none, level, "table " + names++, "", size, 0L, 0L, firstKey, lastKey, 0L, false, 0L, 0L, none);
     }
 }
