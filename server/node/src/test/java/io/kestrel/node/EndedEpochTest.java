@@ -8,6 +8,7 @@ import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
@@ -151,7 +152,8 @@ class EndedEpochTest {
 
     @Test
     void ofTwoEpochsThatSealTheSameBatchOnlyTheFirstSaysThatItWroteIt() throws InterruptedException {
-        // The log is ahead of the clock, so both batches take its time.
+        // The log is ahead of the clock, so both batches take its time. A salt would tell them apart.
+        consensus.format = EntryFormat.EXTENDED_RECORDS;
         consensus.stepDown();
         long aheadMillis = Instant.now().plus(Duration.ofMinutes(10)).toEpochMilli();
         var earlier = EncodedAppend.of("earlier", List.of(Event.of("Seen")));
