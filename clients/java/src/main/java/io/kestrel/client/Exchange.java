@@ -65,6 +65,7 @@ final class Exchange implements Stream.Listener {
     private boolean flushDue;
     private boolean pingDue;
     private boolean awaitingPong;
+    private long pingedNanos;
     private boolean pinned;
     private boolean foreign;
     private boolean ended;
@@ -102,6 +103,7 @@ final class Exchange implements Stream.Listener {
         if (awaitingPong) return;
         if (isIdle()) silentSinceTick = route.loop.ticks();
         awaitingPong = true;
+        pingedNanos = System.nanoTime();
         pingDue = true;
         flushSoon();
     }
@@ -250,7 +252,10 @@ final class Exchange implements Stream.Listener {
         wholeMessageTick = silentSinceTick;
         midMessage = false;
         node.answered();
-        if (news.hasPong()) awaitingPong = false;
+        if (news.hasPong() && awaitingPong) {
+            awaitingPong = false;
+            node.onPong(System.nanoTime() - pingedNanos);
+        }
         if (news.getAppliedTerm() != 0) appliedTerm = news.getAppliedTerm();
         if (!news.getHistory().isEmpty()) foreign = !route.pin.accepts(news.getHistory());
         route.heard(node, news, foreign);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
     /** A new leader's clients leave it after the backlog of the election, and not all at once. */
     private static final int LEAVE_LEADER_TICKS = Loop.ticksIn(2_000);
+
+    /** The zones of one region are a millisecond or two apart. */
+    private static final long SAME_REGION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int REPLICAS_KEPT = 2;
     /** With more, the leader has so many followers to feed that even the clients in its own zone spare it. */
@@ -44,6 +48,7 @@ final class Members {
     private final String zone;
 
     private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private final Absence absence = new Absence();
     private List<Node> snapshot = List.of();
     private @Nullable Node leader;
     /** Named by our last leader as it left. A node that stands for election holds appends until it has won. */
@@ -158,15 +163,20 @@ final class Members {
 
     /** Calls are slow, though they are answered. Reads may be at either of the two, so both change. */
     void tryAnotherHome() {
-        if (home != null) home = insteadOf(home);
+        Node left = home;
+        if (left != null) {
+            home = insteadOf(left);
+            if (left.equals(assigned) && !left.equals(home)) absence.begin(left.address, route.loop.ticks());
+        }
         if (replicaReader != null) replicaReader = insteadOf(replicaReader);
     }
 
-    /** Any other of its kind that serves well, or else the same one. */
+    /** Any other of its kind that serves well, or else the same one. Calls that are slow by distance get no quicker abroad. */
     private Node insteadOf(Node slow) {
         List<Node> others = snapshot.stream()
                 .filter(node -> node.voter == slow.voter && !node.equals(slow) && servesWell(node))
                 .filter(node -> !node.equals(leader) || !sparesLeader())
+                .filter(node -> node.near || !slow.near || node.leastPingNanos < SAME_REGION_NANOS)
                 .toList();
         return others.isEmpty() ? slow : others.get(ThreadLocalRandom.current().nextInt(others.size()));
     }
@@ -239,7 +249,8 @@ final class Members {
         } else if (returning
                 && node.equals(assigned)
                 && pong.getTerm() >= term
-                && (pong.getIsLeader() || replies.hasLeader())) {
+                && (pong.getIsLeader() || replies.hasLeader())
+                && isQuickAgain(node)) {
             returning = false;
             node.shun(0);
             home = node;
@@ -256,6 +267,13 @@ final class Members {
         heir = null;
         term = pong.getTerm();
         return isNew;
+    }
+
+    private boolean isQuickAgain(Node node) {
+        if (node.slow) return false;
+        return home == null
+                || !servesWell(home)
+                || absence.mayReturn(node.address, node.pingNanos, home.pingNanos, route.loop.ticks());
     }
 
     /** Whatever the other voters failed to do of late is put down to the old leader, which may not know that it is one no more. */
@@ -315,6 +333,8 @@ final class Members {
             Node node = at(member.grpcAddress());
             node.voter = true;
             node.near = member.isIn(zone);
+            node.slow = isNamedSlow(status, member);
+            if (node.slow) leave(node);
         }
         for (Node node : nodes.values()) node.member |= listed.contains(node.address);
         voterCount = voters.size();
@@ -334,6 +354,21 @@ final class Members {
         // Any voter may be the next leader, and a failover is no time to be making connections.
         for (Node node : nodes.values()) {
             if (node.member && node.voter) ping(node);
+        }
+    }
+
+    private static boolean isNamedSlow(NodeStatus status, Member voter) {
+        return status.details().get("slowVoters") instanceof List<?> slow
+                && slow.stream()
+                        .anyMatch(one ->
+                                one instanceof Map<?, ?> named && voter.id().equals(named.get("id")));
+    }
+
+    private void leave(Node slow) {
+        if (slow.equals(home)) home = null;
+        if (followersThatServe().findAny().isEmpty()) return;
+        for (Feed<?> feed : List.copyOf(route.feeds)) {
+            if (feed.isOn(slow)) feed.leaveVoter();
         }
     }
 

@@ -39,6 +39,14 @@ final class Node {
     /** Whether it is in the client's zone. */
     boolean near;
 
+    /** Whether the last status named it as much slower than the other voters. */
+    boolean slow;
+
+    /** How long its last ping took, and its quickest. */
+    long pingNanos = Long.MAX_VALUE;
+
+    long leastPingNanos = Long.MAX_VALUE;
+
     /** A position that it is known to have reached. */
     long reached;
 
@@ -106,6 +114,11 @@ final class Node {
         restTicks = FIRST_REST_TICKS;
     }
 
+    void onPong(long tookNanos) {
+        pingNanos = tookNanos;
+        leastPingNanos = Math.min(leastPingNanos, tookNanos);
+    }
+
     void served(Call.Kind kind) {
         servingUntilTick[kind.ordinal()] = route.loop.ticks() + SERVING_TICKS;
     }
@@ -130,7 +143,7 @@ final class Node {
     }
 
     boolean isShunned() {
-        return route.loop.ticks() < shunnedUntilTick || hasFailed();
+        return route.loop.ticks() < shunnedUntilTick || hasFailed() || slow;
     }
 
     /** Its connection broke, and it has not answered since. */

@@ -40,6 +40,7 @@ final class FakeCluster implements AutoCloseable {
 
     volatile UUID history = UUID.randomUUID();
     volatile List<Ancestor> ancestors = List.of();
+    volatile List<String> slow = List.of();
     volatile int pageEvents = 1000;
     final List<Wire.Selection> scans = new CopyOnWriteArrayList<>();
     volatile long firstScanStallsAt;

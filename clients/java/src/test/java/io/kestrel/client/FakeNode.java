@@ -77,6 +77,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
     /** If not, it refuses every request. */
     volatile boolean ready = true;
 
+    /** Its next message says that the members have changed. */
+    volatile boolean announcesMembers;
+
     /** It hands over, and says to whom. */
     volatile @Nullable FakeNode heir;
     /** It stands for election, so it names no leader. */
@@ -150,6 +153,8 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                 listen();
                 if (!message.getHistory().isEmpty()) pin = message.getHistory();
                 var replies = Wire.Replies.newBuilder().setHistory(history());
+                replies.setMembersChanged(announcesMembers);
+                announcesMembers = false;
                 FakeNode named = heir;
                 if (named != null) replies.getLeaderBuilder().setGrpcAddress(named.advertised);
                 else if (leaderKnown != number && !cutOff && !standing)
@@ -366,7 +371,9 @@ final class FakeNode extends StoreGrpc.StoreImplBase {
                     UUID.fromString(history()),
                     null,
                     members,
-                    Map.of(),
+                    Map.of(
+                            "slowVoters",
+                            cluster.slow.stream().map(id -> Map.of("id", id)).toList()),
                     oldHistory == null ? cluster.ancestors : List.of())));
             out.onCompleted();
         }
