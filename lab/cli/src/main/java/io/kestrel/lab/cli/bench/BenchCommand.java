@@ -183,7 +183,7 @@ public final class BenchCommand {
                             split = ",",
                             paramLabel = "FAULT",
                             description =
-                                    "Default: kill,pause,partition,planned,follower,rolling; with --hosts, all but partition; with --zones, zone too.")
+                                    "Default: kill,pause,partition,planned,follower,rolling; with --hosts, all but partition; with --zones, zone too. Only if named: leader_link,leader_cpu,leader_freezes,front_link,front_cpu.")
                     @Nullable
                     List<Fault> faults,
             @Option(
@@ -194,15 +194,17 @@ public final class BenchCommand {
                     int times) {
         if (times < 1) throw CommandFailure.invalid("--times must be 1 or more.");
         List<Fault> possible = Arrays.stream(Fault.values())
-                .filter(fault -> fault != Fault.PARTITION || !hosts.given())
+                .filter(fault -> !fault.needsProxies() || !hosts.given())
                 .filter(fault -> fault != Fault.ZONE || !hosts.zones.isEmpty())
                 .toList();
         if (faults != null && faults.contains(Fault.ZONE) && hosts.zones.isEmpty())
             throw CommandFailure.invalid("The fault 'zone' needs --hosts and --zones.");
         if (faults != null && !possible.containsAll(faults))
             throw CommandFailure.invalid(
-                    "The fault 'partition' needs all processes on one machine. Leave it out, or --hosts.");
-        return runner.run(new FailoverScenario(faults == null ? possible : faults, times, rules.checks()), hosts);
+                    "The fault 'partition' needs all processes on one machine, as do those of links. Leave it out, or --hosts.");
+        List<Fault> usual =
+                possible.stream().filter(fault -> !fault.isSickness()).toList();
+        return runner.run(new FailoverScenario(faults == null ? usual : faults, times, rules.checks()), hosts);
     }
 
     @Command(description = "The on-sale feeds a read view in PostgreSQL on two instances, and one is killed.")

@@ -8,6 +8,7 @@ import io.kestrel.lab.bench.hosts.Machines;
 import io.kestrel.lab.bench.load.OnSale;
 import io.kestrel.lab.bench.measure.Pacer;
 import io.kestrel.lab.bench.measure.Phase;
+import io.kestrel.lab.net.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,8 +78,9 @@ final class Drill {
         LocalNode leader = voters.cluster().node(voters.leaderStatus().node());
         List<LocalNode> followers = voters.cluster().allBut(leader);
         return switch (fault) {
-            case KILL, PAUSE, PARTITION, PLANNED, ZONE -> List.of(leader);
-            case FOLLOWER -> List.of(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
+            case KILL, PAUSE, PARTITION, PLANNED, ZONE, LEADER_LINK, LEADER_CPU, LEADER_FREEZES -> List.of(leader);
+            case FOLLOWER, FRONT_LINK, FRONT_CPU ->
+                List.of(followers.get(ThreadLocalRandom.current().nextInt(followers.size())));
             case ROLLING -> Stream.concat(followers.stream(), Stream.of(leader)).toList();
         };
     }
@@ -92,8 +94,9 @@ final class Drill {
         terms = machines.on(0, this::withNewElections, Terms.class);
         boolean leads = machines.on(0, () -> voters.leaderStatus().node().equals(victim.id()), Boolean.class);
 
+        if (fault.isSickness()) Pacer.sleep(SicknessFigures.CALM);
         List<Runnable> restorations = here.stream().map(this::harm).toList();
-        if (fault != Fault.ROLLING) Pacer.sleep(OUTAGE);
+        if (fault != Fault.ROLLING) Pacer.sleep(fault.isSickness() ? SicknessFigures.SICK : OUTAGE);
         if (fault == Fault.ZONE) measureSurvivors();
         if (leads) terms = machines.on(voters.machineOf(victim), this::awaitSuccessor, Terms.class);
 
@@ -113,8 +116,10 @@ final class Drill {
         survivorsPerSecond.add(machines.fromAll(own, Double.class).stream().reduce(0.0, Double::sum));
     }
 
+    /** A sick leader that keeps its office shows in the figures. */
     private Terms awaitSuccessor() {
-        if (!Pacer.await(() -> leaderTerm() > terms.settled, TIMEOUT)) throw stuck("No other node took over");
+        if (!fault.isSickness() && !Pacer.await(() -> leaderTerm() > terms.settled, TIMEOUT))
+            throw stuck("No other node took over");
         return new Terms(leaderTerm(), terms.withoutFault);
     }
 
@@ -142,7 +147,16 @@ final class Drill {
                 };
             }
             case PARTITION -> proxies.cutOff(node);
+            case LEADER_LINK -> proxies.delay(node, 40);
+            case FRONT_LINK -> proxies.delay(node, 100);
+            case LEADER_CPU, FRONT_CPU -> throttle(node, 80, 20);
+            case LEADER_FREEZES -> throttle(node, 200, 800);
         };
+    }
+
+    private static Runnable throttle(LocalNode node, int stoppedMillis, int runningMillis) {
+        return new Throttle(
+                node::pause, node::resume, Duration.ofMillis(stoppedMillis), Duration.ofMillis(runningMillis))::close;
     }
 
     private boolean hasCaughtUp(LocalNode node) {
@@ -150,6 +164,7 @@ final class Drill {
         long goal = voters.leaderStatus().head().value() - (long) (eventsPerSecond / 10);
         return node.status()
                 .filter(status -> status.ready() && status.head().value() >= goal)
+                .filter(status -> !(status.details().get("slowVoters") instanceof List<?> slow) || slow.isEmpty())
                 .isPresent();
     }
 

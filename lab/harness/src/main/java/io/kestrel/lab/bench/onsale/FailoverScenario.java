@@ -59,7 +59,7 @@ public final class FailoverScenario implements Scenario {
         List<Double> survivorsPerSecond = new ArrayList<>();
         for (Fault fault : faults) {
             int rounds = fault == Fault.ROLLING ? 1 : times;
-            Duration length = (fault == Fault.ZONE ? ROUND.plus(Drill.SURVIVAL.multipliedBy(2)) : ROUND)
+            Duration length = lengthOfARound(fault)
                     .multipliedBy(fault == Fault.ROLLING ? run.options().nodes() : times);
             OnSalePlan plan = run.options().plan().lasting(length);
             run.requireDiskFor(Mix.events(plan.rate(), plan.warmUp(), length), plan.dataBytes());
@@ -67,7 +67,7 @@ public final class FailoverScenario implements Scenario {
                     TestBed bed = TestBed.start(
                             run,
                             fault.label(),
-                            fault == Fault.PARTITION ? proxies::wire : spec -> spec,
+                            fault.needsProxies() ? proxies::wire : spec -> spec,
                             proxies::forClients);
                     OnSale sale = OnSale.start(bed, plan, checks)) {
                 var drill = new Drill(fault, bed, proxies, sale, plan.rate() * Mix.EVENTS_PER_APPEND);
@@ -84,8 +84,14 @@ public final class FailoverScenario implements Scenario {
             run.say("The longest gap in each round of " + fault.label() + " (ms): " + Numbers.describe(gaps));
         }
         report(run.report().figure("checks", Figures.name(checks)), phases, elections);
+        SicknessFigures.report(run.report(), phases);
         if (phases.get(Fault.ZONE) instanceof List<Phase> rounds)
             reportSurvivors(run, rounds, Collections.min(survivorsPerSecond));
+    }
+
+    private static Duration lengthOfARound(Fault fault) {
+        if (fault.isSickness()) return ROUND.plus(SicknessFigures.CALM).plus(SicknessFigures.SICK);
+        return fault == Fault.ZONE ? ROUND.plus(Drill.SURVIVAL.multipliedBy(2)) : ROUND;
     }
 
     private static void reportSurvivors(Run run, List<Phase> rounds, double perSecond) {
@@ -108,6 +114,7 @@ public final class FailoverScenario implements Scenario {
             gaps.put(fault.label(), rounds.stream().map(Phase::longestGapMs).toList());
             double longest = worst(rounds, Phase::longestGapMs);
             report.target(Target.atMost("longest gap, " + fault.label() + " (ms)", longest, fault.longestGapMs));
+            if (fault.isSickness()) return;
             double slow = worst(rounds, phase -> phase.slowSeconds(SLOW_MS));
             report.target(Target.atMost("slow seconds, " + fault.label(), slow, fault == Fault.ZONE ? 3 : 1));
         });

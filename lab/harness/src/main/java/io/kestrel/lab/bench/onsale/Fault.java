@@ -17,7 +17,17 @@ public enum Fault {
     /** SIGTERM to every node in turn, each restarted and ready before the next. */
     ROLLING(100),
     /** Every voter in the leader's zone falls silent, and later starts again with no seal, as after a power cut. */
-    ZONE(1_000);
+    ZONE(1_000),
+    /** Every round trip from or to the leader takes 40 ms more, for its peers and for clients. */
+    LEADER_LINK(500),
+    /** The leader runs for 20 ms of every 100, as under a CPU quota. */
+    LEADER_CPU(500),
+    /** The leader stands still for 200 ms of every second. */
+    LEADER_FREEZES(500),
+    /** As {@link #LEADER_LINK}, for a follower and with 100 ms. */
+    FRONT_LINK(100),
+    /** As {@link #LEADER_CPU}, for a follower. */
+    FRONT_CPU(100);
 
     final double longestGapMs;
 
@@ -25,7 +35,17 @@ public enum Fault {
         this.longestGapMs = longestGapMs;
     }
 
-    String label() {
+    /** Whether the node stays alive, and is only slow. */
+    public boolean isSickness() {
+        return compareTo(LEADER_LINK) >= 0;
+    }
+
+    /** They are in the driver, so all processes must be on its machine. */
+    public boolean needsProxies() {
+        return this == PARTITION || this == LEADER_LINK || this == FRONT_LINK;
+    }
+
+    public String label() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -5,6 +5,7 @@ import io.kestrel.cli.local.FreePorts;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.cli.local.NodeSpec;
 import io.kestrel.lab.net.FaultyNetwork;
+import io.kestrel.lab.net.Link;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,6 +35,12 @@ final class NodeProxies implements AutoCloseable {
     /** Returns what mends it. */
     Runnable cutOff(LocalNode node) {
         return network.isolate(node.spec().number() - 1)::mend;
+    }
+
+    /** Adds so much to each round trip. Returns what mends it. */
+    Runnable delay(LocalNode node, int millis) {
+        int index = node.spec().number() - 1;
+        return network.disturb((from, to) -> from == index || to == index, Link.delayed(millis / 2))::mend;
     }
 
     @Override
