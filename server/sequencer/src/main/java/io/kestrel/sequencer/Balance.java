@@ -274,7 +274,9 @@ abstract sealed class Balance extends RunningCount {
 
         @Override
         Reason broken(long balance) {
-            return new BrokenLimit(number, limit().tag(), balance, atMost());
+            int taken = group.taken(place);
+            String tag = group.isOnOneTag(taken) ? group.text(group.tag(group.firstItem(taken), 0)) : limit().tag();
+            return new BrokenLimit(number, tag, balance, atMost());
         }
     }
 }

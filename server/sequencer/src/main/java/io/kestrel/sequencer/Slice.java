@@ -11,6 +11,7 @@ import io.kestrel.model.Position;
 import io.kestrel.sequencer.flat.FlatGroup;
 import io.kestrel.sequencer.flat.NameHash;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -34,41 +35,28 @@ final class Slice {
         }
     }
 
-    private final class Closed implements NameMap.Named {
-        private final int keyEntry;
-        final Declined answer;
-
-        Closed(byte[] key, Declined answer) {
-            this.keyEntry = withParity(chains.add(key, 0, key.length));
-            this.answer = answer;
-        }
-
-        @Override
-        public String name() {
-            return chains.name(withoutParity(keyEntry));
-        }
-    }
-
-    /** In the names of {@link WindowSize}: an answer, its reason and an entry in a map. */
+    /** In the names of {@link WindowSize}: an answer, its reason and its place in a list. */
     private static final int CLOSED_KEY_WEIGHT = 2;
 
     /** The same for the first amount of a tag and type: a map, two entries and the sums. */
     private static final int SUMS_WEIGHT = 6;
 
     private static final int BYTES_A_NAME = 64;
-    private static final int CLOSED_HASH_MASK = (1 << 13) - 2;
+
+    /** Beyond every event's offset. */
+    private static final int FIRST_CLOSED = 1 << 29;
 
     /** A balance of up to this many events is found by looking at them. */
     private static final int MOST_WALKED = 4;
 
     private final long first;
     private final long closedBefore;
-    private final NameMap<Closed> closed = new NameMap<>();
+    private final List<Declined> closed = new ArrayList<>(0);
 
-    /** Rules out nearly every other key without decoding it. A key sets two neighbouring bits, and either will do. */
-    private final BitSet closedHashes = new BitSet(0);
-
-    /** A tag's value is its event's offset. A key's is the complement of its append's last offset. */
+    /**
+     * A tag's value is its event's offset. A key's is the complement of its append's last offset, or of {@link #FIRST_CLOSED} plus
+     * its place in {@link #closed}.
+     */
     private final NameChains chains;
 
     private final Postings everything = new Postings(this::typeAt);
@@ -116,9 +104,9 @@ final class Slice {
     }
 
     void close(String key, Declined answer) {
-        closed.add(new Closed(key.getBytes(StandardCharsets.UTF_8), answer));
-        int bit = NameHash.of(key) & CLOSED_HASH_MASK;
-        closedHashes.set(bit, bit + 2);
+        byte[] utf8 = key.getBytes(StandardCharsets.UTF_8);
+        chains.link(chains.add(utf8, 0, utf8.length), NameHash.of(key), ~(FIRST_CLOSED + closed.size()));
+        closed.add(answer);
         names += CLOSED_KEY_WEIGHT
                 + weightOf(key.length())
                 + weightOf(answer.tag().length());
@@ -172,13 +160,12 @@ final class Slice {
         for (int entry = chains.newest(group.hash(key)); entry != NameChains.NONE; entry = chains.previous(entry)) {
             if (chains.value(entry) >= 0 || !chains.is(entry, group, key)) continue;
             int lastOffset = ~chains.value(entry);
+            if (lastOffset >= FIRST_CLOSED) return closed.get(lastOffset - FIRST_CLOSED);
             int firstOffset = lastOffset;
             while ((withoutParity(typeEntries[firstOffset]) & 1) == 0) firstOffset--;
             return new Committed(Position.of(first + firstOffset), Position.of(first + lastOffset), true);
         }
-        int bit = group.hash(key) & CLOSED_HASH_MASK;
-        if (!closedHashes.get(bit) && !closedHashes.get(bit + 1)) return null;
-        return closed.get(group.text(key)) instanceof Closed known ? known.answer : null;
+        return null;
     }
 
     long touch(FlatGroup group) {
@@ -227,7 +214,8 @@ final class Slice {
         int balance = 0;
         int hash = NameHash.of(tag);
         int entry = chains.newest(hash);
-        for (int left = MOST_WALKED; left > 0 && entry != NameChains.NONE; left--, entry = chains.previous(entry)) {
+        int mostWalked = asked.containsKey(tag) ? 0 : MOST_WALKED;
+        for (int left = mostWalked; left > 0 && entry != NameChains.NONE; left--, entry = chains.previous(entry)) {
             int offset = chains.value(entry);
             if (offset < 0) continue;
             if (offset < from) return balance;
