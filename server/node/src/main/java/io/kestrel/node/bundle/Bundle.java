@@ -19,18 +19,29 @@ public record Bundle(String front, long index, List<Forwarded> requests) {
     public static final int MOST_REQUESTS = 1024;
 
     public byte[] encode() {
-        ByteBuffer id = ByteBuffer.wrap(front.getBytes(StandardCharsets.UTF_8));
-        int bytes = Long.BYTES + Integer.BYTES + id.remaining();
-        for (Forwarded request : requests) bytes += request.sizeBytes();
-
-        ByteBuffer out = Forwarded.writePart(ByteBuffer.allocate(bytes).putLong(index), id);
-        for (Forwarded request : requests) request.writeTo(out);
+        ByteBuffer out = ByteBuffer.allocate(sizeBytes());
+        writeTo(out);
         return out.array();
+    }
+
+    int sizeBytes() {
+        int bytes = Long.BYTES + Integer.BYTES + front.getBytes(StandardCharsets.UTF_8).length;
+        for (Forwarded request : requests) bytes += request.sizeBytes();
+        return bytes;
+    }
+
+    void writeTo(ByteBuffer out) {
+        Forwarded.writePart(out.putLong(index), ByteBuffer.wrap(front.getBytes(StandardCharsets.UTF_8)));
+        for (Forwarded request : requests) request.writeTo(out);
     }
 
     /** @throws RuntimeException if the bytes are no bundle */
     public static Bundle decode(byte[] bytes) {
-        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return decode(bytes, 0, bytes.length);
+    }
+
+    static Bundle decode(byte[] bytes, int offset, int length) {
+        ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
         long index = in.getLong();
         ByteBuffer id = Forwarded.readPart(in);
 
