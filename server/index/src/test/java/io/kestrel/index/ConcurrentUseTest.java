@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.index.api.IndexClosedException;
 import io.kestrel.index.api.IndexOptions;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -58,6 +60,33 @@ class ConcurrentUseTest {
             readers.join();
             assertThat(index.view().memoryStart()).isPositive();
         }
+    }
+
+    @Test
+    void expectingQuestionsNeverFailsAndChangesNoAnswer() {
+        var traffic = new RandomTraffic(new SplittableRandom(2), 5);
+        IndexView last;
+        try (var index = EventIndex.open(folder, IndexOptions.TINY.withThreads(3), () -> Long.MAX_VALUE)) {
+            var writer = CompletableFuture.runAsync(() -> history.batches.forEach(index::add), threads);
+            do {
+                last = index.view();
+                expectSome(last, traffic);
+                traffic.interrogate(last, history);
+            } while (!writer.isDone());
+            writer.join();
+        }
+        expectSome(last, traffic);
+    }
+
+    private static void expectSome(IndexView view, RandomTraffic traffic) {
+        view.expect(coming -> {
+            for (int i = 0; i < 200; i++) {
+                byte[] key = (i == 0 ? "k".repeat(250) : traffic.newKey()).getBytes(StandardCharsets.UTF_8);
+                byte[] tag = traffic.tag().getBytes(StandardCharsets.UTF_8);
+                coming.key(key, 0, key.length);
+                coming.tagAfter(i % 2 == 0 ? 0 : view.head() - i / 16, tag, 0, tag.length);
+            }
+        });
     }
 
     /** What an audit has scanned is out of date by the time it looks it up. */

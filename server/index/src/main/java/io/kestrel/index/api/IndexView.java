@@ -110,6 +110,9 @@ public interface IndexView {
      */
     List<Row> rows(byte[] from, byte[] before, int limit);
 
+    /** A hint for speed: the look-ups of the names that {@code names} gives then wait far less for memory. It never fails. */
+    default void expect(Consumer<ComingQuestions> names) {}
+
     /** The same index as of an earlier end, which its log must have had. */
     IndexView asOf(IndexHead earlier);
 

@@ -174,6 +174,28 @@ public final class NameTable {
         return table[home(table, hash)];
     }
 
+    /** The same for several. */
+    public long touchSlots(long[] hashes, int count) {
+        long[] table = slots;
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += table[home(table, hashes[i])];
+        return sum;
+    }
+
+    /** For any thread. Gives the numbers of the names that have half of one of these hashes, and returns how many they are. */
+    public int likelyNumbers(long[] hashes, int count, int[] numbers) {
+        long[] table = slots;
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            int at = home(table, hashes[i]);
+            long slot;
+            while ((slot = (long) SLOT.getAcquire(table, at)) != 0 && (slot ^ hashes[i]) >>> 32 != 0)
+                at = (at + 1) & (table.length - 1);
+            if (slot != 0) numbers[found++] = numberIn(slot);
+        }
+        return found;
+    }
+
     public long hash(int number) {
         int[] limits = bounds;
         return hasher.of(bytes, limits[number], limits[number + 1] - limits[number]);

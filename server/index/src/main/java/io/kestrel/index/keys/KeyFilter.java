@@ -113,6 +113,11 @@ public final class KeyFilter implements DerivedStructure {
         return state.partitions.mayHold(name, length);
     }
 
+    @Nullable
+    BloomPage pageOf(byte[] name, int length) {
+        return state.partitions.find(name, 0, length).page;
+    }
+
     /** Until that is over, every new key is looked up in RocksDB. */
     public boolean isLoading() {
         return loader != null;

@@ -197,6 +197,13 @@ public final class Memtable {
         return terms.touch(numbers, from, to) + postings.touch(numbers, from, to);
     }
 
+    /** The same for a reader, which knows only their hashes. It overwrites {@code scratch}. */
+    public long touchLikelyTerms(long[] hashes, int count, int[] scratch) {
+        long sum = terms.touchSlots(hashes, count);
+        int found = terms.likelyNumbers(hashes, count, scratch);
+        return sum + terms.touch(scratch, 0, found) + postings.touchWhileWritten(scratch, found);
+    }
+
     /** Like {@link #touchTerms}. */
     public void touchKeys(int[] numbers, int from, int to) {
         long[] ranges = keyRanges;

@@ -96,6 +96,18 @@ final class PostingLists {
         return sum;
     }
 
+    /** The same for a reader, which may know of a name that has no list yet. */
+    long touchWhileWritten(int[] numbers, int count) {
+        long[] all = lists;
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += all[Math.min(numbers[i], all.length - 1)];
+        for (int i = 0; i < count; i++) {
+            int start = start(list(numbers[i]));
+            sum += pool[start];
+        }
+        return sum;
+    }
+
     int poolUsed() {
         return poolUsed;
     }

@@ -3,6 +3,7 @@ package io.kestrel.index.query;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.AmountSum;
+import io.kestrel.index.api.ComingQuestions;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
@@ -231,6 +232,11 @@ public record LayeredView(
     public List<Row> rows(byte[] from, byte[] before, int limit) {
         requireUsable();
         return RowListing.list(from, before, limit, memory.layers(), files);
+    }
+
+    @Override
+    public void expect(Consumer<ComingQuestions> names) {
+        LookAhead.at(this, names);
     }
 
     @Override

@@ -61,6 +61,13 @@ final class SummaryCache {
         probe.touched += buckets.touchBucket(probe.hash());
     }
 
+    long touch(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += buckets.touchBucket(hashes[i]);
+        for (int i = 0; i < count; i++) sum += buckets.touchRecord(hashes[i]);
+        return sum;
+    }
+
     /** Takes the probe's summary, unless a later flush may have passed it by. */
     void offer(TermProbe probe, long completeThrough) {
         Varints.Writer value = ENCODED.get().clear().add(probe.lacksPositions ? WITHOUT_POSITIONS : 0);

@@ -107,6 +107,11 @@ public final class TagSummaries implements DerivedStructure {
         cache.touch(probe);
     }
 
+    /** The same for the terms with these hashes, and for what it reads next. The caller must use the result. */
+    public long touch(long[] hashes, int count) {
+        return cache.touch(hashes, count);
+    }
+
     private long lookUpInDirectory(TermProbe probe, boolean mayRead) {
         Chain chain = directory.chain();
         try {

@@ -13,8 +13,10 @@ import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.History;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class BundleLookUp {
     /** After so many queries that took too long, no more of their kind are tried, or they would hold up the whole bundle. */
     private static final int MOST_COSTLY = 8;
+
+    /** The waits of fewer appends overlap too little to pay for hashing their names twice. */
+    private static final int LEAST_EXPECTED = 3;
 
     private static final CompletableFuture<@Nullable Findings> NONE = CompletableFuture.completedFuture(null);
 
@@ -50,6 +55,17 @@ final class BundleLookUp {
         this.closedKeys = Math.min(closedKeys, view.end().closedKeys());
         this.rules = rules;
         this.inMemory = historyIn(view.withoutFileReads());
+    }
+
+    /** Before these are looked up. It makes that far cheaper, since their waits for memory overlap here. */
+    static <T> void expect(IndexView view, List<T> appends, Function<T, FlatGroup> groupOf) {
+        if (appends.size() < LEAST_EXPECTED) return;
+        view.expect(coming -> {
+            for (T append : appends) {
+                FlatGroup group = groupOf.apply(append);
+                if (group.length() <= PendingAppend.MOST_SMALL_BYTES) IndexHistory.announce(group, coming);
+            }
+        });
     }
 
     /**

@@ -140,6 +140,7 @@ final class Front implements AutoCloseable {
 
         var index =
                 new BundleLookUp(state, workers, view, view.head(), view.end().closedKeys(), rules);
+        BundleLookUp.expect(view, bundle, pending -> pending.group);
         List<Lookup> warm = new ArrayList<>(bundle.size());
         List<Lookup> cold = new ArrayList<>();
         for (PendingAppend pending : bundle) {

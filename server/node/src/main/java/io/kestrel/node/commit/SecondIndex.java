@@ -136,6 +136,7 @@ final class SecondIndex implements Intake.Claims {
     /** With this node's index as the second. Those that need its disk follow by themselves.  */
     private void lookUp(List<PendingAppend> claimed, List<PendingAppend> agreed) {
         IndexView view = state.indexed().current();
+        if (view != null) BundleLookUp.expect(view, claimed, pending -> pending.group);
         Epoch.Head head = null;
         BundleLookUp index = null;
         for (PendingAppend pending : claimed) {

@@ -77,14 +77,19 @@ final class WitnessService implements PeerNetwork.Handler {
                 view.end().closedKeys(),
                 view.end().rules());
         byte[] bodies = question.getBodies().toByteArray();
-        List<CompletableFuture<@Nullable Findings>> found = new ArrayList<>();
+        List<FlatGroup> groups = new ArrayList<>();
         for (int i = 0, at = 0; i < question.getLengthsCount(); at += question.getLengths(i++)) {
             int length = question.getLengths(i);
             if (length > PendingAppend.MOST_SMALL_BYTES) throw new IllegalArgumentException("too large for a bundle");
             Objects.checkFromIndexSize(at, length, bodies.length);
-            FlatGroup group = FlatGroup.read(bodies, at, length, question.getIsLone(i));
-            found.add(index.find(group, new Caller(question.getClients(i), untilNanos + LONGEST_WAIT_NANOS, charge)));
+            groups.add(FlatGroup.read(bodies, at, length, question.getIsLone(i)));
         }
+
+        BundleLookUp.expect(view, groups, group -> group);
+        List<CompletableFuture<@Nullable Findings>> found = new ArrayList<>(groups.size());
+        for (int i = 0; i < groups.size(); i++)
+            found.add(index.find(
+                    groups.get(i), new Caller(question.getClients(i), untilNanos + LONGEST_WAIT_NANOS, charge)));
         return CompletableFuture.allOf(found.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> testimonyOf(found));
     }

@@ -1,5 +1,6 @@
 package io.kestrel.node.state;
 
+import io.kestrel.index.api.ComingQuestions;
 import io.kestrel.index.api.IndexHead;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.index.api.KeyRange;
@@ -33,6 +34,27 @@ public record IndexHistory(IndexView view, long head) implements History {
         var chain = new ChainHead(position, ChainHash.ZERO, 0);
         return new IndexHistory(
                 view.asOf(new IndexHead(chain, closedKeys, view.end().rules(), OptionalLong.empty())));
+    }
+
+    /** Names the keys, and the tags of the clauses and limits, that a look-up of the group will ask about. */
+    public static void announce(FlatGroup group, ComingQuestions coming) {
+        for (int member = FlatGroup.SHARED; member < group.members(); member++) {
+            for (int at = group.firstClause(member); at < group.endOfClauses(member); at = group.end(at))
+                announce(group, group.query(at), group.after(at), coming);
+        }
+        for (int member = 0; member < group.members(); member++) {
+            coming.key(group.bytes(), group.offset(group.key(member)), group.length(group.key(member)));
+            for (int at = group.firstLimit(member); at < group.endOfLimits(member); at = group.end(at))
+                announce(group, group.taken(at), 0, coming);
+        }
+    }
+
+    private static void announce(FlatGroup group, int query, long after, ComingQuestions coming) {
+        for (int item = group.firstItem(query); item < group.end(query); item = group.next(item)) {
+            if (group.tags(item) != 1) continue;
+            int tag = group.tag(item, 0);
+            coming.tagAfter(after, group.bytes(), group.offset(tag), group.length(tag));
+        }
     }
 
     @Override
