@@ -31,6 +31,12 @@ final class ClusterRoute extends Route {
     private static final int READ_PATIENCE_TICKS = Loop.ticksIn(150);
     private static final int LONE_READ_PATIENCE_TICKS = Loop.ticksIn(1_000);
     private static final int RECONNECT_AFTER_TICKS = Loop.ticksIn(10_000);
+    /**
+     * A front that has heard of an election answers what it had passed to the old leader, and takes the rest to the new one.
+     * Copies of those would be duplicates, which cost the new leader most. See journal/separate-machines-on-sale.md.
+     */
+    private static final int FRONT_PATIENCE_TICKS = Loop.ticksIn(500);
+
     private static final int REPLICA_PATIENCE_MILLIS = 5;
     private static final int MOST_SLACK_MILLIS = 1_000;
 
@@ -272,6 +278,7 @@ final class ClusterRoute extends Route {
         boolean lost = exchange.isSilent() || isCutOff(node, exchange);
         if (stalledTicks < Exchange.PATIENCE_TICKS) return false;
         long sinceNewLeader = loop.ticks() - leaderSinceTick + 1;
+        if (!lost && !node.isShunned() && sinceNewLeader < FRONT_PATIENCE_TICKS) return true;
         List<Call<?>> moved = exchange.overdue(Call.Kind.APPEND, call -> lost ? 0 : sinceNewLeader);
         if (lost && !moved.isEmpty()) avoid(node);
         Node better = members.forAppends();
