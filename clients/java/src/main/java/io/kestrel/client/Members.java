@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Members {
     private static final int REFRESH_TICKS = Loop.ticksIn(10_000);
-    /** A new leader's clients leave it after the backlog of the election, and not all at once. */
-    private static final int LEAVE_LEADER_TICKS = Loop.ticksIn(2_000);
+    /** A new leader's clients ask for the members after the backlog of the election, and not all at once. */
+    private static final int REASSIGN_TICKS = Loop.ticksIn(2_000);
 
     /** The zones of one region are a millisecond or two apart. */
     private static final long SAME_REGION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -261,8 +261,8 @@ final class Members {
         }
         if (pong.getTerm() < term) return false;
         boolean isNew = pong.getTerm() > term;
-        if (isNew && elected != null) onElection(elected, node);
         leader = node;
+        if (isNew && elected != null) onElection(elected, node);
         elected = node;
         heir = null;
         term = pong.getTerm();
@@ -282,10 +282,16 @@ final class Members {
             if (node.voter && node.member) node.shun(0);
         }
         if (!old.equals(winner)) avoid(old, Node.SHUN_TICKS);
-        if (winner.equals(assigned) || winner.equals(home)) refreshIn(LEAVE_LEADER_TICKS);
-        if (assigned == null || assigned.isShunned()) return;
-        returning = true;
-        ping(assigned);
+        if (winner.equals(assigned) || winner.equals(home)) refreshIn(REASSIGN_TICKS);
+        // The backlog drains as fast as the winner can take it, and its own clients cost it most.
+        boolean spared = sparesLeader();
+        if (spared && winner.equals(home)) home = null;
+        if (spared && winner.equals(assigned)) {
+            returning = false;
+        } else if (assigned != null && !assigned.isShunned()) {
+            returning = true;
+            ping(assigned);
+        }
     }
 
     /** Asks the next voter in turn who leads. A frozen or cut-off leader will not tell us that it has been replaced. */
