@@ -4,6 +4,7 @@
     trial.py setting ./kestrel bench history --aged --node-jvm=-XX:+UseG1GC
     trial.py crowd ./kestrel bench history --aged     # threads, collections and deoptimisations around the crowd
     trial.py pinned ./kestrel bench history --aged    # as a setting, with 8 cores for each process
+    trial.py model ./kestrel bench history --aged     # only builds the model
     trial.py C ./kestrel bench history --aged         # the profile of the clients, a follower (F) or the leader (L)
 """
 
@@ -111,6 +112,9 @@ def main() -> None:
                 if bench.poll() is not None:
                     sys.exit(read(progress.name)[-1500:])
                 time.sleep(0.02)
+            if mode == "model":
+                bench.terminate()
+                return
             begin = time.monotonic() + option(command, "--warm-up", WARM_UP)
             nodes = [f"n{i + 1}" for i in range(len(words) // 2)]
             pids = dict(zip(nodes, words, strict=False)) | {"clients": str(bench.pid)}
@@ -122,11 +126,13 @@ def main() -> None:
             moments = [5, half - 1, half, half + 2, half + 6]
             if mode == "crowd":
                 moments += [half + step / 3 for step in (-1, 1, 2, 3, 4, 5, 7)]
-            at = {}
+            at, idle_ticks = {}, {}
             for moment in sorted(moments):
                 time.sleep(max(0, begin + moment - time.monotonic()))
                 watcher.sample()
                 at[moment] = watcher.seconds[-1]
+                cpus = [line.split() for line in read("/proc/stat").splitlines() if re.match(r"cpu\d", line)]
+                idle_ticks[moment] = [int(cpu[4]) + int(cpu[5]) for cpu in cpus]
             waits = [line.partition("p99 ms:")[2] for line in read(progress.name).splitlines() if "p99 ms:" in line][-16:]
             while mode in "CFL" and not list(folder.rglob("unmatched.txt")) and bench.poll() is None:
                 time.sleep(0.2)
@@ -142,8 +148,11 @@ def main() -> None:
         if mode != "crowd":
             print("calm", watcher.stages(first, at[half - 1]))
             print("\n".join(threads(watcher, first, at[half - 1], 8)))
-        print("rush", watcher.stages(at[half - 1], at[half + 2]) if mode == "crowd" else "")
-        print("\n".join(threads(watcher, at[half], at[half + 2], 10 if mode == "crowd" else 4)))
+        print("rush", watcher.stages(at[half - 1], at[half + 2]))
+        print("\n".join(threads(watcher, at[half], at[half + 2], 10 if mode == "crowd" else 7)))
+        idle = zip(idle_ticks[half], idle_ticks[half + 2], strict=True)
+        print("idle%", *((after - before) // 2 for before, after in idle))
+        print("kReads", (at[half - 1].disk[0] - first.disk[0]) // int(1000 * (half - 6)))
         print("\n".join(around_the_crowd(watcher, folder, begin + half)[mode != "crowd" :]))
 
 
