@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.index.api.IndexOptions;
 import io.kestrel.index.encoding.ControlValues;
 import io.kestrel.index.encoding.Name;
+import io.kestrel.index.rocks.CheckedMark;
 import io.kestrel.index.rocks.FileRecord;
 import io.kestrel.index.rocks.RocksStore;
 import io.kestrel.log.segment.LogOptions;
@@ -17,8 +18,10 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Query;
+import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
+import io.kestrel.model.Selection;
 import io.kestrel.node.config.NodeSize;
 import io.kestrel.node.state.Indexer;
 import java.io.IOException;
@@ -209,6 +212,34 @@ class DisputedIndexTest {
 
         await(() -> settle("n2", buy("seat:B1")) instanceof AppendResult.Conflict
                 && String.valueOf(nodes.status("n2").details().get("warnings")).contains("rest on this node's alone"));
+    }
+
+    @Test
+    void aLongIndexIsReplacedByACopyThoughItsAuditNeverEnds() {
+        lead("n2");
+        for (int row = 0; row < 20; row++) {
+            List<Event> sales = new ArrayList<>();
+            for (int seat = 0; seat < 50; seat++) sales.add(Event.of("Sold", "seat:" + row + "/" + seat));
+            assertThat(settle("n2", Append.of(sales).withKey(Keys.next()))).isInstanceOf(AppendResult.Committed.class);
+        }
+        await(() -> indexer("n1").reached() == 1002);
+        indexer("n1").hold(true);
+        indexer("n1").dispute().join();
+
+        await(() -> String.valueOf(nodes.status("n1").details().get("healing")).contains("indexesCopied=1"));
+        indexer("n1").hold(false);
+
+        await(() -> nodes.status("n1").ready());
+        Read sold = Read.of(Selection.count(Query.tagged(SEAT)));
+        assertThat(nodes.node("n1")
+                        .store()
+                        .read(sold, ScriptedNode.caller())
+                        .join()
+                        .first()
+                        .count())
+                .isOne();
+        assertThat(CheckedMark.isDisputedIn(nodes.disk("n1").resolve("index.damaged")))
+                .isTrue();
     }
 
     private void assertOnlyN1IsRebuilt() {

@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a node that is not ready copies files, and from whom: segments, and with the last of them an index. That is
+ * Decides when a node that is not ready copies files, and from whom: segments, and beside them an index. That is
  * only ever a short cut. Whenever it fails, the node goes on fetching entries and indexing them.
  */
 public final class FileCatchUp implements AutoCloseable {
@@ -151,7 +151,9 @@ public final class FileCatchUp implements AutoCloseable {
             return 2 * LOOK_NANOS;
         }
         holdIndexerForCopy();
-        if (!(otherLeader() instanceof Member leader) || state.indexer().index() == null) return LOOK_NANOS;
+        boolean knowsItsIndex =
+                state.indexer().index() != null || state.indexer().isDisputed();
+        if (!(otherLeader() instanceof Member leader) || !knowsItsIndex) return LOOK_NANOS;
         long head = freshHead();
         boolean lacksSegments =
                 head - state.log().head().position() > config.size().log().segmentBytes() / LARGE_EVENT_BYTES;
@@ -274,10 +276,14 @@ public final class FileCatchUp implements AutoCloseable {
         return orElse(readIndex.get(Caller.within(0, ASK_LIMIT)).thenApply(FreshHead::position), 0L);
     }
 
-    /** The position that another index must reach. A memtable's worth is indexed sooner than it is asked for. */
+    /**
+     * The position that another index must reach. A memtable's worth is indexed sooner than it is asked for. A disputed index counts
+     * as none: its audit reads the whole log too, and may only show that a copy is needed.
+     */
     private long leastUsefulIndex() {
-        long reached = state.indexer().reached();
-        long held = reached - config.size().log().origin().position();
+        long origin = config.size().log().origin().position();
+        long reached = state.indexer().isDisputed() ? origin : state.indexer().reached();
+        long held = reached - origin;
         return reached + Math.max(config.size().index().memtableBytes() / 64, held / (FASTER_BY - 1));
     }
 

@@ -61,7 +61,7 @@ final class SegmentCopy {
     private final SideTask indexCopy;
     private final AtomicInteger format = new AtomicInteger(EntryFormat.OLDEST);
 
-    /** @param indexCopy is started if these are the last segments to copy, since an index is no use before then */
+    /** @param indexCopy runs beside every round, since the check of a long index takes as long as the copy of its log */
     SegmentCopy(
             NodeConfig config,
             SegmentLog log,
@@ -116,7 +116,7 @@ final class SegmentCopy {
                 listing.items().stream().map(SegmentListing.Item::file).toList(),
                 ROOM_PER_BYTE);
         long startNanos = System.nanoTime();
-        if (listing.reachesTheNewest()) indexCopy.start();
+        indexCopy.start();
         List<LogEntry> controlEntries = new ArrayList<>();
         // Closing the pool waits for its threads, so none outlives this attempt.
         try (ExecutorService pool = Executors.newFixedThreadPool(

@@ -44,10 +44,6 @@ record SegmentListing(List<Item> items) {
         return items.size() - count < leastLeft ? this : new SegmentListing(items.subList(0, count));
     }
 
-    boolean reachesTheNewest() {
-        return items.size() < MOST_ITEMS;
-    }
-
     long plainBytes() {
         return items.stream().mapToLong(Item::plainBytes).sum();
     }

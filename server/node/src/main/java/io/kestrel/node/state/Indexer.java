@@ -156,7 +156,8 @@ public final class Indexer implements IndexAudits, AutoCloseable {
     }
 
     /**
-     * Moves a verified copy into the index's place, unless the index has come as far by itself. Completes with whether it did.
+     * Moves a verified copy into the index's place, unless the index has come as far by itself and is not disputed. Completes with
+     * whether it did.
      *
      * @param head where the copy ends, which the applied log on this disk must have reached
      */
@@ -335,12 +336,19 @@ public final class Indexer implements IndexAudits, AutoCloseable {
     }
 
     private void replace(Replacement next) {
-        boolean gains = !(index instanceof EventIndex open) || open.head().isBefore(next.head);
+        boolean gains =
+                isDisputed || !(index instanceof EventIndex open) || open.head().isBefore(next.head);
         try {
             if (!gains) return;
             indexed.withdraw();
             closeIndex();
+            if (isDisputed) {
+                LOG.warn("The disputed index is set aside, since a copy has passed its check first.");
+                EventIndex.setAside(folder);
+                rebuilds.incrementAndGet();
+            }
             EventIndex.replace(folder, next.copy);
+            isDisputed = false;
             LOG.info("The copied index is in use. It reaches position {}.", next.head.position());
             next.done.complete(true);
         } finally {
