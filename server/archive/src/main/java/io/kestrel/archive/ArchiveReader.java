@@ -91,9 +91,18 @@ public final class ArchiveReader {
 
     /** The last entry of an archived log, by the names of its segments alone. It stops at a gap. */
     public static Fingerprint endOf(ArchivedLog log) throws IOException {
+        return lastSegmentEndBefore(Long.MAX_VALUE, log);
+    }
+
+    /** The same among the segments that end before a position. */
+    public static Fingerprint lastSegmentEndBefore(long position, ArchivedLog log) throws IOException {
+        if (position == 0) return START;
         for (Fingerprint end = START; ; ) {
             ArchivedLog.Listing listing = log.after(end.index());
-            if (!listing.chain().isEmpty()) end = listing.chain().getLast().last();
+            for (ArchivedSegment segment : listing.chain()) {
+                if (segment.last().chain().position() >= position) return end;
+                end = segment.last();
+            }
             if (!listing.hasMore()) return end;
         }
     }

@@ -4,6 +4,7 @@ import io.kestrel.consensus.folder.Fork;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.consensus.rejoin.LogPoint;
+import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,32 +32,59 @@ public final class BackupRestorer implements AutoCloseable {
 
     private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
 
+    /** All that a restore itself writes. So no folder of a node, an import or a promotion passes for an interrupted one. */
+    private static final Pattern OF_A_RESTORE =
+            Pattern.compile("log|index(\\.incoming|\\.deleted)?|(restored|restore-id|format)(-copy)?(\\.new)?");
+
     private final FolderLock lock;
     private final RestoreMark mark;
     private final LogFiller filler;
+    private final KeptLog kept;
+    private final boolean isResumed;
     private @Nullable ChainHead endOfBackup;
 
-    private BackupRestorer(FolderLock lock, RestoreMark mark, LogFiller filler) {
+    private BackupRestorer(Path folder, FolderLock lock, RestoreMark mark, boolean isResumed) {
         this.lock = lock;
         this.mark = mark;
-        this.filler = filler;
+        this.isResumed = isResumed;
+        filler = new LogFiller(folder, folder.resolve("log"));
+        kept = new KeptLog(folder, filler.written());
     }
 
-    /** @throws StartupException if the folder is in use or not empty */
+    /** @throws StartupException if the folder is in use, or holds anything but a restore that did not finish */
     public static BackupRestorer begin(Path folder) throws IOException {
-        requireEmpty(folder);
+        return begin(folder, false);
+    }
+
+    /** @param evenIfFinished for one of several folders, which are finished one after the other */
+    public static BackupRestorer begin(Path folder, boolean evenIfFinished) throws IOException {
+        requireUsable(folder, evenIfFinished);
         FolderLock lock = FolderLock.acquire(folder.toAbsolutePath());
         try {
+            // Again, since another restore may have had the lock.
+            boolean isResumed = requireUsable(folder, evenIfFinished);
             var mark = new RestoreMark(folder);
             mark.begin();
-            return new BackupRestorer(lock, mark, new LogFiller(folder, folder.resolve("log")));
-        } catch (RuntimeException e) {
+            Disk.deleteTree(folder.resolve("index.incoming"));
+            return new BackupRestorer(folder, lock, mark, isResumed);
+        } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
         }
     }
 
+    /** Whether an earlier run had begun to fill the folder. */
+    public boolean isResumed() {
+        return isResumed;
+    }
+
+    public KeptLog kept() {
+        return kept;
+    }
+
+    /** Takes every batch from the first, also those that are {@link #kept}. */
     public void add(Batch batch) {
+        if (kept.passes(batch)) return;
         filler.add(new LogEntry(filler.nextIndex(), RestoreMark.TERM, LogEntry.Kind.BATCH, batch.bytes()));
     }
 
@@ -74,7 +103,7 @@ public final class BackupRestorer implements AutoCloseable {
 
     /** Adds records that the backup lacks, after all of its batches. Every voter makes the same bytes of them. */
     public void addOwn(List<ControlRecord> records) {
-        ChainHead head = filler.written().head();
+        ChainHead head = written().head();
         if (endOfBackup == null) endOfBackup = head;
         RuleBatches.seal(head, RestoreMark.TERM, records).forEach(this::add);
     }
@@ -86,24 +115,29 @@ public final class BackupRestorer implements AutoCloseable {
      * @param parentDead the operator's word that it will never serve again
      */
     public ChainHead finish(UUID parent, @Nullable Lineage parents, boolean parentDead) {
-        mark.finish(filler.written(), Fork.restoring(parent, end(), parentDead), parents);
+        mark.finish(written(), Fork.restoring(parent, end(), parentDead), parents);
         return end();
     }
 
     /** The same for a copy that may have lost the list of its ancestors. No position of before counts in the new history. */
     public ChainHead finishSharingNothingWith(UUID parent) {
-        mark.finish(filler.written(), new Fork(parent, Cause.RESTORE, false, LogPoint.START, end(), 0), null);
+        mark.finish(written(), new Fork(parent, Cause.RESTORE, false, LogPoint.START, end(), 0), null);
         return end();
     }
 
     /** The same for batches whose history is not known. */
     public ChainHead finish() {
-        mark.finish(filler.written());
+        mark.finish(written());
         return end();
     }
 
     private ChainHead end() {
-        return Objects.requireNonNullElse(endOfBackup, filler.written().head());
+        return Objects.requireNonNullElse(endOfBackup, written().head());
+    }
+
+    private SegmentLog written() {
+        kept.dropTheRest();
+        return filler.written();
     }
 
     @Override
@@ -113,11 +147,20 @@ public final class BackupRestorer implements AutoCloseable {
         }
     }
 
-    private static void requireEmpty(Path folder) throws IOException {
-        if (!Files.exists(folder)) return;
+    /** Returns whether it holds an earlier restore. */
+    private static boolean requireUsable(Path folder, boolean evenIfFinished) throws IOException {
+        if (!Files.exists(folder)) return false;
+        List<String> names;
         try (Stream<Path> entries = Files.list(folder)) {
-            if (entries.allMatch(entry -> HARMLESS.contains(entry.getFileName().toString()))) return;
+            names = entries.map(entry -> String.valueOf(entry.getFileName()))
+                    .filter(name -> !HARMLESS.contains(name))
+                    .toList();
         }
+        if (names.isEmpty()) return false;
+        var mark = new RestoreMark(folder);
+        if (mark.exists()
+                && (evenIfFinished || !mark.isFinished())
+                && names.stream().allMatch(OF_A_RESTORE.asMatchPredicate())) return true;
         throw new StartupException(
                 folder
                         + " is not empty, and a restore overwrites nothing. Move its contents somewhere safe, or choose another folder.");

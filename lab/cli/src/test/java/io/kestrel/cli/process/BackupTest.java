@@ -9,6 +9,7 @@ import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.Folders;
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.client.KestrelClient;
+import io.kestrel.consensus.folder.RestoreMark;
 import io.kestrel.disks.Noise;
 import io.kestrel.gateway.access.Grant;
 import io.kestrel.model.Append;
@@ -242,6 +243,80 @@ class BackupTest extends SecureProcessTest {
 
         assertThat(kestrel("backup", backup()).endedWith(ExitCode.FAILED).err()).contains("not those in the backup");
         assertThat(ArchiveFixture.filesIn(Path.of(backup()), "")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @Test
+    void anInterruptedRestoreGoesOnWithoutWhatItHasFetched() throws IOException {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        backUp();
+        List<Path> firstSegments = ArchiveFixture.filesIn(Path.of(backup()), "/log/");
+        committed(client().append(sale("A2", "ada")));
+        committed(client().append(sale("A3", "ada")));
+        backUp();
+        List<StoredEvent> oldLog = logOfEveryNode();
+        cluster.killAllAndLoseSeals();
+        Path again = dir.resolve("restored");
+        Path rules = Files.writeString(
+                dir.resolve("rules.jsonl"),
+                "{\"name\":\"once\",\"tagPrefix\":\"card:\",\"atMost\":1,\"taken\":[\"Used\"]}\n");
+        // The first folder was finished, with rules of its own, and the second was cut off.
+        restoreInto(again.resolve("n1"), "--rules", rules.toString());
+        restoreInto(again.resolve("n2"), "--through", "2");
+        new RestoreMark(again.resolve("n2")).begin();
+        assertThat(firstSegments).isNotEmpty();
+        for (Path segment : firstSegments) Files.write(segment, new byte[(int) Files.size(segment)]);
+        CommandRun.of("backup", backup(), "--check").endedWith(ExitCode.FAILED);
+
+        CommandRun resumed = CommandRun.of(
+                        "restore", backup(), "--dir", again.toString(), "--nodes", "1", "--base-port", "0")
+                .succeeded();
+        assertThat(resumed.err()).contains("3 events from an earlier run");
+        JsonNode second = restoreInto(again.resolve("n2"));
+
+        start(ClusterOptions.in(again).light());
+        assertThat(logOfEveryNode()).isEqualTo(oldLog);
+        assertThat(second.get("head").asInt()).isEqualTo(3);
+        assertThat(kestrel("rule", "list").succeeded().out()).doesNotContain("once");
+    }
+
+    @Test
+    void aRestoreOverwritesNoEventOfAnother() {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        backUp();
+        committed(client().append(sale("A2", "ada")));
+        backUp();
+        Path folder = dir.resolve("target");
+        JsonNode whole = restoreInto(folder);
+        assertThat(refusalOf(backup(), folder)).contains("is not empty");
+        new RestoreMark(folder).begin();
+        cluster.killAllAndLoseSeals();
+        start(ClusterOptions.in(dir.resolve("other")).nodes(1).light());
+        String other = dir.resolve("other-backup").toString();
+        for (String seat : List.of("B1", "B2", "B3")) {
+            committed(client().append(sale(seat, "bo")));
+            kestrel("backup", other).succeeded();
+        }
+
+        assertThat(refusalOf(other, folder)).contains("did not finish", "other events");
+        assertThat(refusalOf(backup(), folder, "--through", "1")).contains("did not finish", "or more");
+
+        assertThat(restoreInto(folder)).isEqualTo(whole);
+    }
+
+    private JsonNode restoreInto(Path folder, String... options) {
+        return restore(backup(), folder, options).succeeded().json();
+    }
+
+    private static String refusalOf(String place, Path folder, String... options) {
+        return restore(place, folder, options).endedWith(ExitCode.FAILED).err();
+    }
+
+    private static CommandRun restore(String place, Path folder, String... options) {
+        return CommandRun.of(
+                Stream.concat(Stream.of("restore", place, "--json", "--data", folder.toString()), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     @Test

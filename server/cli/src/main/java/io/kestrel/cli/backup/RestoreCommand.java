@@ -25,6 +25,7 @@ import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.compress.DamagedBlockException;
 import io.kestrel.model.Rule;
 import io.kestrel.node.BackupRestorer;
+import io.kestrel.node.KeptLog;
 import io.kestrel.node.archive.IndexRestorer;
 import io.kestrel.node.archive.ReplacedArchive;
 import io.kestrel.node.importing.ImportedRules;
@@ -72,7 +73,11 @@ public final class RestoreCommand implements Runnable {
     @Parameters(paramLabel = "PLACE", description = "The archive or the backup: " + ArchiveLocation.FORMS + ".")
     ArchiveLocation place;
 
-    @Option(names = "--data", paramLabel = "DIR", description = "One voter's data folder. It must be empty.")
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description =
+                    "One voter's data folder. It must be empty, or hold what this command left when it was interrupted.")
     @Nullable
     Path data;
 
@@ -218,9 +223,9 @@ public final class RestoreCommand implements Runnable {
                 "listing",
                 Objects.requireNonNullElse(
                         through, ArchiveReader.endOf(archive.log()).chain().position()));
-        return (folder, point, consumer) -> {
+        return (folder, point, kept, consumer) -> {
             var index = new IndexRestorer(archive.indexes(), output::note);
-            point.read(archive.log(), consumer.andThen(index::add));
+            point.read(archive.log(), kept, consumer.andThen(index::add));
             // Afterwards, since the format may move meanwhile. No node starts on the folder before it is finished.
             FormatFile.inspect(folder, EntryFormat.NEWEST).raiseTo(archive.log().neededFormat());
             job.again("fetching and checking the index of " + folder);
@@ -261,7 +266,7 @@ public final class RestoreCommand implements Runnable {
                 manifest == null
                         ? Objects.requireNonNull(through)
                         : manifest.saved().position());
-        return (_, _, consumer) -> {
+        return (_, _, _, consumer) -> {
             if (manifest == null) BackupReader.readThrough(backup, Objects.requireNonNull(through), consumer);
             else BackupReader.readAll(backup, manifest, consumer);
             return 0;
@@ -277,19 +282,22 @@ public final class RestoreCommand implements Runnable {
         return LocalCluster.prepare(options);
     }
 
-    /** If it fails, the folders are as they were, so that the next command can use them. */
+    /** If it fails, the folders that were empty are so again, and the next command can use them. */
     private Restored fillAll(List<Path> folders, Filling filling) throws IOException {
         List<Path> absent = folders.stream().filter(Files::notExists).toList();
         List<Path> begun = new ArrayList<>();
         try {
             Restored first = null;
             for (Path folder : folders) {
-                try (BackupRestorer restorer = BackupRestorer.begin(folder)) {
-                    begun.add(folder);
+                try (BackupRestorer restorer = BackupRestorer.begin(folder, dir != null)) {
+                    if (!restorer.isResumed()) begun.add(folder);
+                    else if (restorer.kept().lastPosition() > 0)
+                        output.note("%s has %,d events from an earlier run. They are checked, and not written again."
+                                .formatted(folder, restorer.kept().lastPosition()));
                     job.again("writing " + folder);
                     RestorePoint point = first == null ? point() : new RestorePoint.Exactly(first.head());
                     var rules = new ImportedRules(List.of(), null);
-                    long indexed = filling.fill(folder, point, batch -> {
+                    long indexed = filling.fill(folder, point, restorer.kept(), batch -> {
                         restorer.add(batch);
                         if (wantedRules != null) batch.forEachControlRecord(rules::apply);
                         job.passed(batch);
@@ -337,7 +345,7 @@ public final class RestoreCommand implements Runnable {
 
     private interface Filling {
         /** Gives the consumer the batches, and returns the position through which it has put an index into the folder. */
-        long fill(Path folder, RestorePoint point, Consumer<Batch> consumer) throws IOException;
+        long fill(Path folder, RestorePoint point, KeptLog kept, Consumer<Batch> consumer) throws IOException;
     }
 
     private record Restored(ChainHead head, long indexed) {}

@@ -5,6 +5,8 @@ import io.kestrel.archive.ArchiveReader;
 import io.kestrel.archive.ArchivedLog;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.log.batch.Fingerprint;
+import io.kestrel.node.KeptLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -20,11 +22,16 @@ sealed interface RestorePoint {
     /** What an earlier reading came to, since the archive may have grown meanwhile. */
     record Exactly(ChainHead head) implements RestorePoint {}
 
-    default void read(ArchivedLog log, Consumer<Batch> consumer) throws IOException {
-        var reader = new ArchiveReader(log, ArchiveReader.START);
+    /** @param kept stands in for the segments that it covers, since the name of the next one proves it. The consumer must restore. */
+    default void read(ArchivedLog log, KeptLog kept, Consumer<Batch> consumer) throws IOException {
+        Fingerprint from = ArchiveReader.lastSegmentEndBefore(kept.lastPosition(), log);
+        var reader = new ArchiveReader(log, from);
         ChainHead head = ChainHead.EMPTY;
+        boolean isKept = true;
         try {
-            while (!equals(new Exactly(head)) && reader.next() instanceof Batch batch) {
+            while (!equals(new Exactly(head))) {
+                isKept &= !head.equals(from.chain());
+                if (!((isKept ? kept.nextTowards(from.chain()) : reader.next()) instanceof Batch batch)) break;
                 if (endsBefore(batch)) return;
                 consumer.accept(batch);
                 head = batch.head();

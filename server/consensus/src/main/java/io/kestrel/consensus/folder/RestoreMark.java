@@ -214,7 +214,7 @@ public final class RestoreMark {
     }
 
     /** Whether it names an end at all. {@link #matches} says whether that is the log's. */
-    boolean isFinished() {
+    public boolean isFinished() {
         return end().length > 0;
     }
 
@@ -244,7 +244,7 @@ public final class RestoreMark {
         if (matches(log) && !lostItsSource) return;
         if (isPromoted) throw unfinishedPromotion();
         throw new StartupException(
-                "The restore or import into %s did not finish, or its files have been damaged since. Move that folder elsewhere, and fill it again."
+                "The restore or import into %s did not finish, or its files have been damaged since. Run that command again. If it refuses, move the folder elsewhere and fill a new one."
                         .formatted(path.getParent()));
     }
 
