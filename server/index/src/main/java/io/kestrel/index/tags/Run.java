@@ -26,6 +26,7 @@ final class Run {
 
     private final RunFooter footer;
     private final int[] fenceChecksums;
+    private final FenceHeads heads;
     private final long salt;
     private final @Nullable NonBlockingFile prefetcher;
     private volatile FileChannel channel;
@@ -39,6 +40,7 @@ final class Run {
         this.footer = readFooter();
         this.fenceChecksums = new int[footer.partitions().size()];
         Arrays.setAll(fenceChecksums, piece -> Fences.checksumOfName(footer.fences(), piece));
+        this.heads = new FenceHeads(footer.fences());
         this.salt = footer.span().fingerprint();
         this.prefetcher = NonBlockingFile.open(file);
     }
@@ -84,8 +86,13 @@ final class Run {
         return footer.partitions();
     }
 
-    /** It is right if the fences on both sides of it are intact. */
     int partitionFor(byte[] name, int length) {
+        int partition = heads.partitionFor(name, length);
+        return partition == FenceHeads.UNDECIDED ? partitionByFences(name, length) : partition;
+    }
+
+    /** It is right if the fences on both sides of it are intact. */
+    private int partitionByFences(byte[] name, int length) {
         byte[] fences = footer.fences();
         if (Fences.count(fences, 0) != fenceChecksums.length) throw Parity.flipped();
         int partition = Fences.pieceFor(fences, 0, name, length);

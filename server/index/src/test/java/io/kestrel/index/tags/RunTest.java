@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -325,6 +326,39 @@ class RunTest {
                 // It gives no answer.
             }
             fences[at] ^= 1;
+        }
+    }
+
+    @Test
+    void theHeadsOfFencesPlaceANameAsTheFencesDoWhicheverBitOfThemFlips() throws ReflectiveOperationException {
+        var random = new SplittableRandom(1);
+        var names = new TreeSet<byte[]>(Arrays::compareUnsigned);
+        while (names.size() < 300) {
+            byte[] name = new byte[random.nextInt(1, 20)];
+            for (int i = 0; i < 3; i++) name[random.nextInt(name.length)] = LETTERS[random.nextInt(LETTERS.length)];
+            names.add(name);
+        }
+        var some = new Fences();
+        names.stream().filter(_ -> random.nextInt(15) == 0).forEach(name -> some.add(name, 0));
+        byte[] fences = some.encode(0);
+        var heads = new FenceHeads(fences);
+        assertThat(names.stream().filter(name -> heads.partitionFor(name, name.length) > 0))
+                .hasSizeGreaterThan(200);
+        long[] rows = (long[]) field(heads, "rows");
+
+        for (int bit = 0; bit < rows.length * Long.SIZE; bit++) {
+            rows[bit / Long.SIZE] ^= 1L << bit;
+            for (byte[] name : names) {
+                int placed;
+                try {
+                    placed = heads.partitionFor(name, name.length);
+                } catch (DamagedIndexException _) {
+                    break;
+                }
+                if (placed != FenceHeads.UNDECIDED && placed != Fences.pieceFor(fences, 0, name, name.length))
+                    throw new AssertionError("bit " + bit + " misplaces " + Arrays.toString(name));
+            }
+            rows[bit / Long.SIZE] ^= 1L << bit;
         }
     }
 
