@@ -198,7 +198,7 @@ public final class MemtableWriter implements AutoCloseable {
 
     /** Time-ordered keys get a file of their own, which spares them compaction. */
     private List<String> writeKeysApart(Memtable memtable, FlushRateLimiter pace) throws RocksDBException {
-        try (var other = database.newFile("keys.sst");
+        try (var other = database.newPostingsFile("keys.sst");
                 var timed = database.newFile("timed-keys.sst")) {
             writeKeys(memtable, other, timed, pace);
             List<String> written = new ArrayList<>();

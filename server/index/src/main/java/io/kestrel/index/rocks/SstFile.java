@@ -116,18 +116,25 @@ final class SstFile implements SortedFile {
         private static final int CAPACITY = 2048;
 
         private final ByteBuffer buffer = ByteBuffer.allocateDirect(CAPACITY);
-        private final DirectSlice slice = new DirectSlice(buffer, 0);
-        private int length;
+        /** By their lengths, since setting one is a native call too. */
+        private final @Nullable DirectSlice[] slices = new DirectSlice[CAPACITY + 1];
 
         static boolean fit(ReusedBytes key, ReusedBytes value) {
             return key.length() <= CAPACITY && value.length() <= CAPACITY;
         }
 
         DirectSlice of(ReusedBytes bytes) {
-            if (length != bytes.length()) slice.setLength(bytes.length());
-            length = bytes.length();
+            int length = bytes.length();
             buffer.put(0, bytes.array(), 0, length);
+            DirectSlice slice = slices[length];
+            if (slice == null) slices[length] = slice = new DirectSlice(buffer, length);
             return slice;
+        }
+
+        void close() {
+            for (DirectSlice slice : slices) {
+                if (slice != null) slice.close();
+            }
         }
     }
 
@@ -147,7 +154,7 @@ final class SstFile implements SortedFile {
     @Override
     public void close() {
         writer.close();
-        nativeKey.slice.close();
-        nativeValue.slice.close();
+        nativeKey.close();
+        nativeValue.close();
     }
 }

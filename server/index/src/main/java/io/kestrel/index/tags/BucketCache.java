@@ -18,6 +18,7 @@ final class BucketCache {
 
     private static final int WAYS = 8;
     private static final int HEADER_BYTES = 4;
+    private static final int USUAL_RECORD_BYTES = 48;
     private static final int PLACE_BITS = 40;
     private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
     private static final int RING_BYTES_PER_SLOT = 16;
@@ -86,7 +87,9 @@ final class BucketCache {
         long[] slots = shard.slots;
         byte[] ring = shard.ring;
         int way = wayOf(slots, hash);
-        return way == ABSENT ? 0 : ring[(int) slots[way] & (ring.length - 1)];
+        if (way == ABSENT) return 0;
+        int at = (int) slots[way];
+        return ring[at & (ring.length - 1)] + ring[(at + USUAL_RECORD_BYTES) & (ring.length - 1)];
     }
 
     private Shard shardOf(long hash) {
