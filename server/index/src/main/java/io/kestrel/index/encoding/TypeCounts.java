@@ -87,12 +87,17 @@ public final class TypeCounts {
 
     /** Takes in postings that it does not hold yet. */
     public void add(int code, long count, long last) {
-        int row = size > 2 * USUAL_TYPES ? placeOf(code) : 0;
-        while (row < size && codes[row] < code) row++;
-        if (row == size || codes[row] != code) insert(row, code);
+        int row = rowFor(code);
         counts[row] += count;
         lasts[row] = Math.max(lasts[row], last);
         mention(code, last);
+    }
+
+    private int rowFor(int code) {
+        int row = size > 2 * USUAL_TYPES ? placeOf(code) : 0;
+        while (row < size && codes[row] < code) row++;
+        if (row == size || codes[row] != code) insert(row, code);
+        return row;
     }
 
     public void add(TypeCounts other) {
@@ -148,6 +153,18 @@ public final class TypeCounts {
         }
     }
 
+    /** From what {@link #writeTo} wrote to what {@link #writeCountsTo} would. Gives up, and returns false, at a sum. */
+    public static boolean copyCounts(Varints.Reader in, Varints.Writer out) {
+        while (in.hasNext()) {
+            long head = in.next();
+            if ((head & HAS_SUM) != 0) return false;
+            out.add(head & ~HAS_SECOND).add(in.next());
+            in.next();
+            if ((head & HAS_SECOND) != 0) in.next();
+        }
+        return true;
+    }
+
     /** Like {@link #addFrom}, for what {@link #writeCountsTo} wrote. Each type's last is taken to be at the position. */
     public void addCountsFrom(Varints.Reader in, long position) {
         while (in.hasNext()) {
@@ -192,18 +209,23 @@ public final class TypeCounts {
     }
 
     private void insert(int row, int code) {
+        if (size == codes.length || row < size) makeRoomAt(row);
+        size++;
+        codes[row] = code;
+        counts[row] = 0;
+        lasts[row] = 0;
+    }
+
+    private void makeRoomAt(int row) {
         if (size == codes.length) {
             codes = Arrays.copyOf(codes, 2 * size);
             counts = Arrays.copyOf(counts, 2 * size);
             lasts = Arrays.copyOf(lasts, 2 * size);
         }
-        for (int at = size++; at > row; at--) {
+        for (int at = size; at > row; at--) {
             codes[at] = codes[at - 1];
             counts[at] = counts[at - 1];
             lasts[at] = lasts[at - 1];
         }
-        codes[row] = code;
-        counts[row] = 0;
-        lasts[row] = 0;
     }
 }

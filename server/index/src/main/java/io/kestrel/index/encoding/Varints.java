@@ -12,11 +12,18 @@ public final class Varints {
         private int size;
 
         public Writer add(long value) {
-            if (size + 10 > bytes.length) bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+            if (size + 10 > bytes.length) grow();
+            byte[] target = bytes;
+            int at = size;
             long rest = value;
-            for (; (rest & ~0x7FL) != 0; rest >>>= 7) bytes[size++] = (byte) (rest | 0x80);
-            bytes[size++] = (byte) rest;
+            for (; (rest & ~0x7FL) != 0; rest >>>= 7) target[at++] = (byte) (rest | 0x80);
+            target[at] = (byte) rest;
+            size = at + 1;
             return this;
+        }
+
+        private void grow() {
+            bytes = Arrays.copyOf(bytes, 2 * bytes.length);
         }
 
         /** Returns what was written, and starts again. */
@@ -113,6 +120,10 @@ public final class Varints {
         }
 
         public long next() {
+            return hasNext() && bytes[at] >= 0 ? bytes[at++] : nextLong();
+        }
+
+        private long nextLong() {
             long value = 0;
             for (int shift = 0; shift < Long.SIZE && hasNext(); shift += 7) {
                 byte next = bytes[at++];

@@ -55,9 +55,7 @@ final class CountPacker {
     }
 
     private int numberOfValue(Summaries source) {
-        summary.clear();
-        source.addTo(summary);
-        summary.writeCountsTo(counts.clear());
+        source.countsInto(counts, summary);
         int slot = 0;
         for (int at = 0; at < counts.size(); at++) slot = (31 * slot + counts.bytes()[at]) & (lately.length - 1);
         if (values.isEmpty() || !isCounts(values.get(lately[slot]))) {

@@ -15,7 +15,7 @@ final class RunPartition {
     }
 
     /** Until they have been packed once, the counts are planned at this share of the blocks. */
-    private static final int BLOCK_BYTES_PER_PACKED = 4;
+    private static final int BLOCK_BYTES_PER_PACKED = 5;
 
     private final long offset;
     private final int blockBytes;

@@ -125,6 +125,12 @@ final class RunReader implements Summaries {
     }
 
     @Override
+    public void countsInto(Varints.Writer out, TypeCounts scratch) {
+        if (!TypeCounts.copyCounts(summary.over(blocks, summaryAt, entries.position()), out.clear()))
+            Summaries.super.countsInto(out, scratch);
+    }
+
+    @Override
     public void addTo(TypeCounts sum) {
         sum.addFrom(summary.over(blocks, summaryAt, entries.position()));
     }

@@ -1,6 +1,7 @@
 package io.kestrel.index.tags;
 
 import io.kestrel.index.encoding.TypeCounts;
+import io.kestrel.index.encoding.Varints;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -15,6 +16,13 @@ public interface Summaries {
     int nameLength();
 
     void addTo(TypeCounts sum);
+
+    /** Replaces what the writer holds by {@link TypeCounts#writeCountsTo} of this summary. */
+    default void countsInto(Varints.Writer out, TypeCounts scratch) {
+        scratch.clear();
+        addTo(scratch);
+        scratch.writeCountsTo(out.clear());
+    }
 
     default int compareNames(Summaries other) {
         return Arrays.compareUnsigned(name(), 0, nameLength(), other.name(), 0, other.nameLength());
