@@ -19,8 +19,8 @@ public final class FlushRateLimiter {
     private static final int MOST_RESTS_PER_SLICE = 3;
     /** It should be over when the next memtable is this full. */
     private static final double DUE_AT = 0.85;
-    /** On busy cores it may be so many memtables later. With a whole one, the next flush would begin in a hurry. */
-    private static final double MOST_LATE = 0.6;
+    /** In a rush it may be so many memtables later. With much more, the next flush would begin in a hurry. */
+    private static final double MOST_LATE = 1;
 
     private final Thread flusher = Thread.currentThread();
     private final long steps;

@@ -48,7 +48,7 @@ class FlushRateLimiterTest {
         assertThat(nowNanos - before).isGreaterThan(1_000_000_000);
 
         nowNanos += 10_000_000_000L;
-        nextMemtableFull = 1.5;
+        nextMemtableFull = 1.9;
         before = nowNanos;
         work(STEPS - 1024);
         assertThat(nowNanos - before).as("nothing but its work").isEqualTo(1023 * 1_000_000L);

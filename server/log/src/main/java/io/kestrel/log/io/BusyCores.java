@@ -8,50 +8,53 @@ import java.util.function.LongSupplier;
 
 /**
  * Lets one background thread give way to requests while no core is idle. It finds that out by sleeping: a thread that wakes late
- * has had to queue for a core.
+ * has had to queue for a core. It also gives way while requests wait twice as long as usual.
  *
  * <p>A lower priority could not be taken back, and would let the thread be stopped anywhere, with a lock or before a safepoint.
  * This way it rests where it chooses, and not for long: all of a rush, but only half of a lasting overload. See
  * journal/background-work.md.
  */
 public final class BusyCores {
-    private static final WakeUpDelays OF_THIS_PROCESS = new WakeUpDelays();
+    private static final WakeUpDelays DELAYS_OF_THIS_PROCESS = new WakeUpDelays();
+    private static final RequestWaits WAITS_OF_THIS_PROCESS = new RequestWaits();
 
     private static final long SHORTEST_NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-    /** A crowd has passed by then. */
-    static final long MOST_SAVED_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** It lasts twice as long, and a crowd has passed by then. */
+    static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** So much of its slack is kept for a rush. Where a wait for a core is usual, it would otherwise all be spent before one. */
     private static final double RESERVE = 0.75;
 
     private final WakeUpDelays delays;
+    private final RequestWaits waits;
     private final LongSupplier clock;
     private final LongConsumer sleep;
     private long savedNanos;
 
-    private boolean mayRest(DoubleSupplier slack) {
-        double kept = delays.isRush() ? 0 : RESERVE;
-        return earn() > kept * MOST_SAVED_NANOS && slack.getAsDouble() > kept;
-    }
-
     private long earnedUntilNanos;
 
     public BusyCores() {
-        this(OF_THIS_PROCESS, System::nanoTime, LockSupport::parkNanos);
+        this(DELAYS_OF_THIS_PROCESS, WAITS_OF_THIS_PROCESS, System::nanoTime, LockSupport::parkNanos);
     }
 
     public BusyCores(LongSupplier clock, LongConsumer sleep) {
-        this(new WakeUpDelays(), clock, sleep);
+        this(new WakeUpDelays(), new RequestWaits(), clock, sleep);
     }
 
-    private BusyCores(WakeUpDelays delays, LongSupplier clock, LongConsumer sleep) {
+    BusyCores(WakeUpDelays delays, RequestWaits waits, LongSupplier clock, LongConsumer sleep) {
+        this.waits = waits;
         this.delays = delays;
         this.clock = clock;
         this.sleep = sleep;
         this.earnedUntilNanos = clock.getAsLong();
+    }
+
+    /** For a sample of the requests that this process answers, of one kind. */
+    public static void noteWait(long nanos) {
+        WAITS_OF_THIS_PROCESS.note(nanos, System.nanoTime());
     }
 
     /**
@@ -69,7 +72,11 @@ public final class BusyCores {
         sleep.accept(napNanos);
         long now = clock.getAsLong();
         delays.note(now - dueNanos, now);
-        return now - dueNanos > WakeUpDelays.LATE_NANOS || delays.isRush();
+        return now - dueNanos > WakeUpDelays.LATE_NANOS || isRush();
+    }
+
+    public boolean isRush() {
+        return delays.isRush() || waits.isBacklog(clock.getAsLong());
     }
 
     /** Until a core is idle, the work can wait no longer, or half of the time has been spent here. */
@@ -80,6 +87,11 @@ public final class BusyCores {
             savedNanos -= clock.getAsLong() - earnedUntilNanos;
             napNanos = Math.min(2 * napNanos, LONGEST_REST_NANOS);
         }
+    }
+
+    private boolean mayRest(DoubleSupplier slack) {
+        double kept = isRush() ? 0 : RESERVE;
+        return earn() > kept * MOST_SAVED_NANOS && slack.getAsDouble() > kept;
     }
 
     private long earn() {

@@ -14,7 +14,12 @@ class BusyCoresTest {
     private long busyUntilNanos;
     private long busyDelayNanos = MS / 2;
     private LongSupplier usualDelayNanos = () -> MS / 20;
-    private final BusyCores cores = new BusyCores(() -> nowNanos, nap -> nowNanos += nap + delayNanos());
+    private LongSupplier requestWaitNanos = () -> MS;
+    private final RequestWaits waits = new RequestWaits();
+    private final BusyCores cores = new BusyCores(new WakeUpDelays(), waits, () -> nowNanos, nap -> {
+        nowNanos += nap + delayNanos();
+        for (long ms = 0; ms <= nap / MS; ms++) waits.note(requestWaitNanos.getAsLong(), nowNanos);
+    });
 
     @Test
     void idleCoresHardlyDelayTheWork() {
@@ -60,6 +65,22 @@ class BusyCoresTest {
         busyDelayNanos = 2 * MS;
         busyUntilNanos = nowNanos + 1000 * MS;
         assertThat(millisOfWorkIn(1000, () -> 0.5)).isLessThan(20);
+    }
+
+    /** The waits are those of a voter at the full rate, on cores that are full before the crowd comes. */
+    @Test
+    void workRestsThroughABacklogThatWakesNoThreadLater() {
+        var random = new SplittableRandom(1);
+        usualDelayNanos = () -> random.nextInt(10) < 9 ? MS / 2 : 0;
+        requestWaitNanos = () -> 2000 * MS;
+        millisOfWorkIn(15_000, () -> 0.5);
+        requestWaitNanos = () -> (long) (18 * MS * random.nextExponential());
+        millisOfWorkIn(15_000, () -> 0.5);
+        assertThat(millisOfWorkIn(1000, () -> 0.5)).as("after a slow start").isGreaterThan(600);
+
+        requestWaitNanos = () -> (long) (70 * MS * random.nextExponential());
+        assertThat(millisOfWorkIn(2500, () -> 0.5)).as("in the backlog").isLessThan(100);
+        assertThat(millisOfWorkIn(10_000, () -> 0.5)).as("if it lasts").isGreaterThan(2500);
     }
 
     private long delayNanos() {

@@ -1,5 +1,6 @@
 package io.kestrel.node.work;
 
+import io.kestrel.log.io.BusyCores;
 import io.kestrel.log.io.SampledTimer;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -68,7 +69,8 @@ public final class AppendStages {
     public final class Trace {
         private final int weight;
         private @Nullable Stage stage = Stage.RESOLVE;
-        private long sinceNanos = nanos.getAsLong();
+        private final long beganNanos = nanos.getAsLong();
+        private long sinceNanos = beganNanos;
 
         private Trace(int weight) {
             this.weight = weight;
@@ -86,6 +88,7 @@ public final class AppendStages {
             if (stage == null || stage == next) return;
             long nowNanos = nanos.getAsLong();
             timerOf(stage).record((nowNanos - sinceNanos) / 1000, weight);
+            if (stage == Stage.UPSTREAM || stage == Stage.REPLICATE) BusyCores.noteWait(nowNanos - beganNanos);
             stage = next;
             sinceNanos = nowNanos;
         }

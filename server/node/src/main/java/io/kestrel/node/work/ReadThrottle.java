@@ -1,5 +1,6 @@
 package io.kestrel.node.work;
 
+import io.kestrel.log.io.BusyCores;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -16,11 +17,12 @@ public final class ReadThrottle implements LongConsumer {
     private final LongSupplier bytesPerSecond;
     private final IntSupplier restFactor;
     private final BooleanSupplier stopping;
+    private final BusyCores cores = new BusyCores();
     private long resumedNanos = System.nanoTime();
     private long paidUntilNanos = System.nanoTime();
     private long bytes;
 
-    /** @param restFactor it also rests this many times as long as it took, so it yields when the cores or the disk are short */
+    /** @param restFactor it also rests this many times as long as it took, so it yields when the cores or the disk are short. Unless that is 0, it rests through a rush too. */
     public ReadThrottle(LongSupplier bytesPerSecond, IntSupplier restFactor, BooleanSupplier stopping) {
         this.restFactor = restFactor;
         this.bytesPerSecond = bytesPerSecond;
@@ -35,6 +37,7 @@ public final class ReadThrottle implements LongConsumer {
         long forBytesNanos = (long) (1e9 * (double) bytesRead / (double) bytesPerSecond.getAsLong());
         long forWorkNanos = restFactor.getAsInt() * Math.min(nowNanos - resumedNanos, LONGEST_NAP_NANOS);
         paidUntilNanos = Math.max(paidUntilNanos, nowNanos) + Math.max(forBytesNanos, forWorkNanos);
+        if (forWorkNanos > 0 && cores.isRush()) cores.rest(() -> stopping.getAsBoolean() ? 0 : 1);
         while (true) {
             requireWanted();
             resumedNanos = System.nanoTime();
