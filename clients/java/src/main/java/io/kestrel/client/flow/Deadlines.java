@@ -6,52 +6,99 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of one loop, waiting or not, so that each is ended when its time is up. A task is never looked for here: the sweep
- * that finds the late ones drops those that are over, and most are by their first.
+ * The tasks of one loop, waiting or not, so that each is ended when its time is up. They lie in pages, in their order of arrival, and
+ * only a page with a deadline that is due is read. So a backlog takes none of the time that would clear it.
  */
 public final class Deadlines {
-    /** Under a backlog the sweeps must not take the time that would clear it. */
-    private static final long REST_NANOS_A_TASK = 500;
+    private static final int PAGE_TASKS = 128;
 
-    /** While no deadline is due, a sweep only frees memory. */
-    private static final int RESTS_WHILE_NONE_IS_DUE = 40;
+    /** A slot is used once. */
+    static final class Page {
+        private final @Nullable Task[] tasks = new Task[PAGE_TASKS];
+        private final long[] deadlinesNanos = new long[PAGE_TASKS];
+        private int used;
+        private int open;
 
-    private List<Task> tasks = new ArrayList<>();
-    private long sweptNanos;
-    private long restNanos;
-    private long dueNanos;
+        /** No open task has an earlier deadline. */
+        private long dueNanos;
 
-    int size() {
-        return tasks.size();
+        private void add(Task task) {
+            if (open++ == 0 || task.deadlineNanos - dueNanos < 0) dueNanos = task.deadlineNanos;
+            tasks[used] = task;
+            deadlinesNanos[used] = task.deadlineNanos;
+            task.page = this;
+            task.slot = used++;
+        }
+
+        void remove(Task task) {
+            tasks[task.slot] = null;
+            task.page = null;
+            open--;
+        }
+
+        private void addLateTo(List<Task> late, long nowNanos) {
+            long leastLeftNanos = Long.MAX_VALUE;
+            for (int i = 0; i < used; i++) {
+                Task task = tasks[i];
+                if (task == null) continue;
+                long leftNanos = deadlinesNanos[i] - nowNanos;
+                if (leftNanos <= 0) late.add(task);
+                leastLeftNanos = Math.min(leastLeftNanos, leftNanos);
+            }
+            dueNanos = nowNanos + leastLeftNanos;
+        }
     }
 
+    private final List<Page> pages = new ArrayList<>();
+    private Page newest = new Page();
+
+    public Deadlines() {
+        pages.add(newest);
+    }
+
+    int size() {
+        return pages.stream().mapToInt(page -> page.open).sum();
+    }
+
+    int pages() {
+        return pages.size();
+    }
+
+    /** It stays until it {@linkplain Task#end ends}. */
     public void add(Task task) {
-        if (tasks.isEmpty() || task.deadlineNanos - dueNanos < 0) dueNanos = task.deadlineNanos;
-        tasks.add(task);
+        if (task.page != null) throw new IllegalStateException("a task is watched once");
+        if (newest.used == PAGE_TASKS) {
+            newest = new Page();
+            pages.add(newest);
+        }
+        newest.add(task);
     }
 
     public void expire(long nowNanos) {
-        long rests = nowNanos - dueNanos >= 0 ? 1 : RESTS_WHILE_NONE_IS_DUE;
-        if (tasks.isEmpty() || (restNanos > 0 && nowNanos - sweptNanos < rests * restNanos)) return;
-        List<Task> swept = tasks;
-        tasks = new ArrayList<>(swept.size());
-        List<Task> late = new ArrayList<>();
-        for (Task task : swept) {
-            if (nowNanos - task.deadlineNanos >= 0) late.add(task);
-            else if (!task.done || task.limit != null) add(task);
+        pages.removeIf(page -> page.open == 0 && !page.equals(newest));
+        List<Task> late = new ArrayList<>(0);
+        for (Page page : pages) {
+            if (page.open > 0 && nowNanos - page.dueNanos >= 0) page.addLateTo(late, nowNanos);
         }
-        sweptNanos = nowNanos;
-        restNanos = REST_NANOS_A_TASK * tasks.size();
         giveUp(late, null);
     }
 
     public void giveUpAll(Task.Owner owner, Refused why) {
-        giveUp(tasks.stream().filter(task -> task.owner.equals(owner)).toList(), why);
-        tasks.removeIf(task -> task.owner.equals(owner));
+        List<Task> own = new ArrayList<>();
+        for (Page page : pages) {
+            for (Task task : page.tasks) {
+                if (task != null && task.owner.equals(owner)) own.add(task);
+            }
+        }
+        giveUp(own, why);
     }
 
     /** Newest first: a decision's own call knows better than the decision what became of it. */
     private static void giveUp(List<Task> late, @Nullable Refused why) {
-        for (int i = late.size() - 1; i >= 0; i--) late.get(i).giveUp(why);
+        for (int i = late.size() - 1; i >= 0; i--) {
+            Task task = late.get(i);
+            task.leaveItsPage();
+            task.giveUp(why);
+        }
     }
 }

@@ -38,6 +38,11 @@ public abstract class Task {
     /** Those in which it counts as in flight. */
     CrowdLines.Line @Nullable [] lines;
 
+    /** Where its loop's {@link Deadlines} keep it, from its admission until it ends. */
+    Deadlines.@Nullable Page page;
+
+    int slot;
+
     Place place = Place.NONE;
     int startedAfterReview;
 
@@ -102,10 +107,15 @@ public abstract class Task {
         if (place != Place.NONE && limit != null) limit.onLeave.accept(this);
     }
 
+    final void leaveItsPage() {
+        if (page != null) page.remove(this);
+    }
+
     /** It is over. Returns false if it was already, and so has been answered. */
     public final boolean end() {
         boolean first = !done;
         if (first) done = true;
+        leaveItsPage();
         onEnd();
         ConcurrencyLimit offeredTo = limit;
         if (offeredTo == null) return first;

@@ -437,20 +437,41 @@ class ConcurrencyLimitTest {
     }
 
     @Test
-    void aBacklogIsSweptSeldomUnlessADeadlineIsDue() {
+    void aTaskThatEndsIsForgottenAtOnceAndOneWithAShortDeadlineIsFoundInABacklog() {
         Deadlines deadlines = new Deadlines();
         for (int i = 0; i < 40_000; i++) sent.add(new Plain(TIMEOUT.toNanos()));
         sent.forEach(deadlines::add);
         deadlines.expire(0);
         sent.get(0).end();
-
-        deadlines.expire(300 * MILLI);
-        assertThat(deadlines.size()).isEqualTo(40_000);
+        assertThat(deadlines.size()).isEqualTo(39_999);
 
         deadlines.add(new Plain(305 * MILLI));
-        deadlines.expire(310 * MILLI);
+        deadlines.expire(304 * MILLI);
+        assertThat(refused).isZero();
+        deadlines.expire(305 * MILLI);
         assertThat(refused).isEqualTo(1);
-        assertThat(deadlines.size()).isEqualTo(39_999);
+
+        sent.forEach(Task::end);
+        deadlines.expire(310 * MILLI);
+        assertThat(deadlines.pages()).isEqualTo(1);
+    }
+
+    @Test
+    void everyTaskEndsAtTheFirstLookAfterItsDeadlineAndNoneBefore() {
+        Deadlines deadlines = new Deadlines();
+        Random random = new Random(1);
+        for (nowNanos = 0; nowNanos < 2_000 * MILLI; nowNanos += 10 * MILLI) {
+            for (int i = 0; i < 100; i++) {
+                sent.add(new Plain(nowNanos + random.nextInt(1, 500) * MILLI));
+                deadlines.add(sent.get(sent.size() - 1));
+                if (i % 3 == 0) sent.remove(random.nextInt(sent.size())).end();
+            }
+            deadlines.expire(nowNanos);
+
+            assertThat(sent).allMatch(task -> task.isDone() == task.deadlineNanos <= nowNanos);
+            sent.removeIf(Task::isDone);
+            assertThat(deadlines.size()).isEqualTo(sent.size());
+        }
     }
 
     /** The cluster answers all that was sent once a review, slowly enough to keep the limit down. Returns refusals. */
