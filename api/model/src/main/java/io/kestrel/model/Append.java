@@ -91,6 +91,15 @@ public record Append(
         return withExtras(extras.withAck(Objects.requireNonNull(receipt, "receipt")));
     }
 
+    /**
+     * Has the store choose tags for the events that are marked {@link Event#forEachPicked}.
+     *
+     * @throws IllegalStateException if it has a pick already
+     */
+    public Append picking(Pick pick) {
+        return withExtras(extras.withPick(pick));
+    }
+
     /** Adds each part as its own method does. */
     public Append with(AppendExtras more) {
         return withExtras(extras.and(more));

@@ -3,12 +3,29 @@ package io.kestrel.model;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The six answers to an append. */
 public sealed interface AppendResult {
-    /** Synced to disk on a majority. A repeat of the key gets the same positions, marked {@code duplicate}. */
-    record Committed(Position first, Position last, boolean duplicate) implements AppendResult {}
+    /**
+     * Synced to disk on a majority. A repeat of the key gets the same positions, marked {@code duplicate}.
+     *
+     * @param picked in the answer to an append with a {@link Pick}: its tags, in the order of their row. Otherwise empty.
+     */
+    record Committed(Position first, Position last, boolean duplicate, List<String> picked) implements AppendResult {
+        public Committed {
+            picked = List.copyOf(picked);
+        }
+
+        public Committed(Position first, Position last, boolean duplicate) {
+            this(first, last, duplicate, List.of());
+        }
+
+        public Committed withPicked(List<String> tags) {
+            return new Committed(first, last, duplicate, tags);
+        }
+    }
 
     /** Final: no copy of this request can ever commit. The key is still free for another decision. */
     record Conflict(Cause cause, @Nullable Missed missed) implements AppendResult {
@@ -72,6 +89,9 @@ public sealed interface AppendResult {
             if (reason instanceof StaleReceipt stale)
                 return "its receipt from the consumer '%s' has ended; the message is settled, or will be delivered again"
                         .formatted(stale.consumer());
+            if (reason instanceof NoneFits) return "no row had so many free neighbours at position " + position;
+            if (reason instanceof UnusablePool unusable)
+                return unusable.problem().sentence.formatted(unusable.pool());
             return "the key was abandoned at position " + position;
         }
 
@@ -126,6 +146,35 @@ public sealed interface AppendResult {
 
     /** The append's receipt has ended, or never was one. */
     record StaleReceipt(String consumer) implements Reason {}
+
+    /** No row of the pick's pools had so many free neighbours. */
+    record NoneFits() implements Reason {}
+
+    /** The pick cannot be served until the pool or its rule is changed. */
+    record UnusablePool(String pool, Problem problem) implements Reason {
+        /** The order is part of the log's format, so add at the end. */
+        public enum Problem {
+            UNKNOWN_POOL("there is no pool named '%s'"),
+            /** It names the first of the pick's pools. */
+            ROWS_TOO_SHORT("no row has so many tags, in the pool '%s' or any other that the pick names"),
+            RULE_NOT_IN_FORCE("the rule of the pool '%s' is not in force"),
+            TAG_NOT_COVERED("the rule of the pool '%s' does not cover a tag that would be picked"),
+            EVENTS_NOT_COUNTED(
+                    "the perPicked events must take a tag under the rule of the pool '%s', which has to count"
+                            + " them, and allow so many");
+
+            private final String sentence;
+
+            Problem(String sentence) {
+                this.sentence = sentence;
+            }
+
+            /** As JSON has it. */
+            public String word() {
+                return name().toLowerCase(Locale.ROOT);
+            }
+        }
+    }
 
     /** The key was closed on request, before anything had committed with it. */
     record Abandoned() implements Reason {}

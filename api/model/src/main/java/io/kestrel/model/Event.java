@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Something that happened. Its type and tags are what queries see; they are compared byte for byte.
  *
  * @param amounts for some of its tags, a whole number that limits, rules and reads can sum
+ * @param perPicked whether the store repeats it for each tag of its append's {@link Pick}, with that tag added. No stored event is.
  */
 public record Event(
         String type,
@@ -20,7 +21,8 @@ public record Event(
         Data data,
         @Nullable UUID id,
         Map<String, String> metadata,
-        Map<String, Long> amounts) {
+        Map<String, Long> amounts,
+        boolean perPicked) {
     /** The W3C's names. They describe an attempt and not what happened, so each retry may have new values. */
     private static final Set<String> TRACE_CONTEXT = Set.of("traceparent", "tracestate", "baggage");
 
@@ -31,6 +33,16 @@ public record Event(
         tags = Names.distinct(tags);
         metadata = Map.copyOf(metadata);
         amounts = Map.copyOf(amounts);
+    }
+
+    public Event(
+            String type,
+            List<String> tags,
+            Data data,
+            @Nullable UUID id,
+            Map<String, String> metadata,
+            Map<String, Long> amounts) {
+        this(type, tags, data, id, metadata, amounts, false);
     }
 
     public Event(String type, List<String> tags, Data data, @Nullable UUID id, Map<String, String> metadata) {
@@ -46,7 +58,7 @@ public record Event(
     }
 
     public Event withData(Data newData) {
-        return new Event(type, tags, newData, id, metadata, amounts);
+        return new Event(type, tags, newData, id, metadata, amounts, perPicked);
     }
 
     public Event withData(String text) {
@@ -54,11 +66,11 @@ public record Event(
     }
 
     public Event withId(UUID newId) {
-        return new Event(type, tags, data, newId, metadata, amounts);
+        return new Event(type, tags, data, newId, metadata, amounts, perPicked);
     }
 
     public Event withMetadata(Map<String, String> newMetadata) {
-        return new Event(type, tags, data, id, newMetadata, amounts);
+        return new Event(type, tags, data, id, newMetadata, amounts, perPicked);
     }
 
     /** Gives one of its own tags an amount, from 0 to {@link Amounts#MOST}. */
@@ -70,7 +82,12 @@ public record Event(
     }
 
     public Event withAmounts(Map<String, Long> newAmounts) {
-        return new Event(type, tags, data, id, metadata, newAmounts);
+        return new Event(type, tags, data, id, metadata, newAmounts, perPicked);
+    }
+
+    /** Marks it as {@link #perPicked}. */
+    public Event forEachPicked() {
+        return new Event(type, tags, data, id, metadata, amounts, true);
     }
 
     /**
@@ -84,6 +101,7 @@ public record Event(
                 && data.equals(other.data)
                 && Objects.equals(id, other.id)
                 && amounts.equals(other.amounts)
+                && perPicked == other.perPicked
                 && hasMetadataOf(other)
                 && other.hasMetadataOf(this);
     }

@@ -74,6 +74,8 @@ public final class Limits {
             try {
                 totals.add(members.get(i));
                 if (members.get(i).neverSent()) throw malformed("neverSent", "is for a lone append; leave it out");
+                if (members.size() > 1 && members.get(i).extras().pick() != null)
+                    throw malformed("pick", "is for a lone append; send it by itself");
                 if (!keys.add(members.get(i).key())) {
                     throw malformed("key", "repeats an earlier member's key; give each member its own");
                 }
@@ -95,7 +97,7 @@ public final class Limits {
     }
 
     public static void validate(FollowUp followUp) {
-        new Limits().add(followUp);
+        new Limits().add(followUp, null);
     }
 
     public static void validate(Query query) {
@@ -120,18 +122,24 @@ public final class Limits {
         }
     }
 
-    /** A rule's name is part of a URL, and is typed into shells. */
     public static void validateRuleName(String name) {
-        if (nameBytes("name", name) > RULE_NAME_BYTES)
-            throw tooLarge("name", "may have " + RULE_NAME_BYTES + " characters");
+        validateLabel("name", name);
+    }
+
+    /** The name of a rule or a pool is part of a URL, and is typed into shells. */
+    static void validateLabel(String field, String name) {
+        if (nameBytes(field, name) > RULE_NAME_BYTES)
+            throw tooLarge(field, "may have " + RULE_NAME_BYTES + " characters");
         if (!RULE_NAME.matcher(name).matches()) {
-            throw malformed("name", "must begin with a letter or digit, and go on with those or . _ : -");
+            throw malformed(field, "must begin with a letter or digit, and go on with those or . _ : -");
         }
     }
 
     public static void validateKey(String key) {
         nameBytes("key", key);
-        if (key.startsWith(RuleChange.LOG_KEY_PREFIX) || FollowUp.isKeyOfOne(key))
+        if (key.startsWith(RuleChange.LOG_KEY_PREFIX)
+                || key.startsWith(PoolChange.LOG_KEY_PREFIX)
+                || FollowUp.isKeyOfOne(key))
             throw malformed("key", "begins as the store's own keys do; choose another");
     }
 
@@ -171,29 +179,34 @@ public final class Limits {
     private void add(Append append) {
         validateKey(append.key());
         keyBytes += utf8Bytes("key", append.key());
-        addEvents(append.events(), "an append");
+        Pick pick = append.extras().pick();
+        if (pick != null) PoolLimits.validate(pick);
+        addEvents(append.events(), "an append", pick);
+        if (pick != null && append.events().stream().noneMatch(Event::perPicked))
+            throw malformed("events", "has none that is perPicked; mark those that take a picked tag");
         add("condition", append.condition());
         for (int i = 0; i < append.limits().size(); i++) {
             try {
-                add(append.limits().get(i), append.events());
+                add(append.limits().get(i), append.events(), pick);
             } catch (InvalidRequestException e) {
                 throw e.within("limits", i);
             }
         }
         if (append.extras().followUp() != null) {
-            add(append.extras().followUp());
+            add(append.extras().followUp(), pick);
             addStoredQuery(append.extras().followUp().unless());
         }
         if (append.extras().ack() != null)
             ConsumerLimits.validate(append.extras().ack());
     }
 
-    private void add(FollowUp followUp) {
+    private void add(FollowUp followUp, @Nullable Pick pick) {
         try {
-            addEvents(followUp.events(), "a follow-up");
+            addEvents(followUp.events(), "a follow-up", pick);
             int tags = 0;
             for (int i = 0; i < followUp.events().size(); i++)
-                tags += followUp.events().get(i).tags().size();
+                tags += copiesOf(followUp.events().get(i), pick)
+                        * tagsOf(followUp.events().get(i));
             if (tags > FollowUp.MOST_TAGS)
                 throw tooLarge(
                         "events", "may have " + FollowUp.MOST_TAGS + " tags in all; spread them over several appends");
@@ -218,15 +231,26 @@ public final class Limits {
                             .formatted(eventBytes, APPEND_BYTES));
     }
 
-    private void addEvents(List<Event> list, String owner) {
+    private static int copiesOf(Event event, @Nullable Pick pick) {
+        return pick != null && event.perPicked() ? pick.count() : 1;
+    }
+
+    private static int tagsOf(Event event) {
+        return event.tags().size() + (event.perPicked() ? 1 : 0);
+    }
+
+    /** A pick counts as what it becomes with the longest tags, so that whether it is valid depends on no pool. */
+    private void addEvents(List<Event> list, String owner, @Nullable Pick pick) {
         if (list.isEmpty()) throw malformed("events", "is empty; " + owner + " needs at least one event");
-        events += list.size();
+        for (int i = 0; i < list.size() && events <= EVENTS_PER_APPEND; i++) events += copiesOf(list.get(i), pick);
         if (events > EVENTS_PER_APPEND) {
             throw tooLarge("events", "a request may hold " + EVENTS_PER_APPEND + " events; split it");
         }
         for (int i = 0; i < list.size(); i++) {
             try {
-                eventBytes += sizeOf(list.get(i));
+                Event event = list.get(i);
+                if (event.perPicked()) PoolLimits.validate(event, pick);
+                eventBytes += (long) copiesOf(event, pick) * (sizeOf(event) + (event.perPicked() ? NAME_BYTES : 0));
             } catch (InvalidRequestException e) {
                 throw e.within("events", i);
             }
@@ -244,14 +268,15 @@ public final class Limits {
         }
     }
 
-    private void add(Limit limit, List<Event> appended) {
+    private void add(Limit limit, List<Event> appended, @Nullable Pick pick) {
         if (limit.taken().items().isEmpty()) throw malformed("taken", "is empty; say which events take a unit");
         int namesBefore = queryNames;
         add("taken", limit.taken());
         if (!limit.returned().items().isEmpty()) add("returned", limit.returned());
         long weight = 0;
         for (int i = 0; i < appended.size(); i++)
-            weight += Math.max(1, appended.get(i).tags().size() / TAGS_PER_COMPARISON);
+            weight +=
+                    (long) copiesOf(appended.get(i), pick) * Math.max(1, tagsOf(appended.get(i)) / TAGS_PER_COMPARISON);
         limitComparisons += (queryNames - namesBefore + 1) * weight;
         if (limitComparisons > LIMIT_COMPARISONS) {
             throw tooLarge("", "the request's limits name too many types and tags for so many events; split it");
@@ -338,7 +363,7 @@ public final class Limits {
         return bytes;
     }
 
-    private static int nameBytes(String field, String name) {
+    static int nameBytes(String field, String name) {
         if (name.isEmpty()) throw malformed(field, "is missing or empty; give it at least one character");
         long bytes = utf8Bytes(field, name);
         if (bytes > NAME_BYTES) throw tooLarge(field, "is %d bytes; shorten it to %d".formatted(bytes, NAME_BYTES));

@@ -72,6 +72,7 @@ public final class FromWire {
         AppendExtras extras = AppendExtras.NONE;
         if (wire.hasNotAfterMillis()) extras = extras.withNotAfter(Instant.ofEpochMilli(wire.getNotAfterMillis()));
         if (wire.hasFollowUp()) extras = extras.withFollowUp(followUp(wire.getFollowUp()));
+        if (wire.hasPick()) extras = extras.withPick(PoolWire.fromWire(wire.getPick()));
         if (wire.hasAck()) {
             requireKnownFields(wire.getAck());
             extras = extras.withAck(
@@ -249,7 +250,8 @@ public final class FromWire {
                 Data.wrap(wire.getData().toByteArray()),
                 uuid("id", wire.getId()),
                 wire.getMetadataCount() == 0 ? Map.of() : wire.getMetadataMap(),
-                wire.getAmountsCount() == 0 ? Map.of() : wire.getAmountsMap());
+                wire.getAmountsCount() == 0 ? Map.of() : wire.getAmountsMap(),
+                wire.getPerPicked());
     }
 
     private static Query.Item item(Wire.QueryItem wire) {
@@ -277,6 +279,8 @@ public final class FromWire {
             case LIMIT ->
                 new AppendResult.BrokenLimit(wire.getLimit(), wire.getTag(), wire.getBalance(), wire.getAtMost());
             case STALE_RECEIPT -> new AppendResult.StaleReceipt(wire.getStaleReceipt());
+            case NONE_FITS -> new AppendResult.NoneFits();
+            case UNUSABLE_POOL -> PoolWire.fromWire(wire.getUnusablePool());
             case PAST_DEADLINE ->
                 new AppendResult.PastDeadline(
                         Instant.ofEpochMilli(wire.getPastDeadline().getNotAfterMillis()),
@@ -293,7 +297,7 @@ public final class FromWire {
 
     private static AppendResult.Committed committed(Wire.Committed wire) {
         return new AppendResult.Committed(
-                Position.of(wire.getFirst()), Position.of(wire.getLast()), wire.getDuplicate());
+                Position.of(wire.getFirst()), Position.of(wire.getLast()), wire.getDuplicate(), wire.getPickedList());
     }
 
     private static AppendResult.Conflict conflict(Wire.Conflict wire) {

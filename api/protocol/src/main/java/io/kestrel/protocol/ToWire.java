@@ -13,6 +13,7 @@ import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
 import io.kestrel.model.Newest;
+import io.kestrel.model.Pick;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -39,7 +40,7 @@ public final class ToWire {
         if (event.id() != null) wire.setId(event.id().toString());
         if (!event.metadata().isEmpty()) wire.putAllMetadata(event.metadata());
         if (!event.amounts().isEmpty()) wire.putAllAmounts(event.amounts());
-        return wire.build();
+        return wire.setPerPicked(event.perPicked()).build();
     }
 
     public static Wire.StoredEvent storedEvent(StoredEvent stored) {
@@ -79,6 +80,8 @@ public final class ToWire {
             wire.setFollowUp(followUp(append.extras().followUp()));
         Receipt ack = append.extras().ack();
         if (ack != null) wire.getAckBuilder().setConsumer(ack.consumer()).setReceipt(ack.token());
+        Pick pick = append.extras().pick();
+        if (pick != null) wire.getPickBuilder().addAllPools(pick.pools()).setCount(pick.count());
         return wire.setNeverSent(append.neverSent()).build();
     }
 
@@ -241,6 +244,13 @@ public final class ToWire {
             wire.setRule(missing.rule()).setTag(missing.tag()).setMissingAmount(true);
         } else if (declined.reason() instanceof AppendResult.StaleReceipt stale) {
             wire.setStaleReceipt(stale.consumer());
+        } else if (declined.reason() instanceof AppendResult.NoneFits) {
+            wire.setNoneFits(true);
+        } else if (declined.reason() instanceof AppendResult.UnusablePool unusable) {
+            wire.getUnusablePoolBuilder()
+                    .setPool(unusable.pool())
+                    .setProblem(
+                            Wire.UnusablePool.Problem.valueOf(unusable.problem().name()));
         } else if (declined.reason() instanceof AppendResult.PastDeadline late) {
             wire.getPastDeadlineBuilder()
                     .setNotAfterMillis(late.notAfter().toEpochMilli())
@@ -256,6 +266,7 @@ public final class ToWire {
                 .setFirst(committed.first().value())
                 .setLast(committed.last().value())
                 .setDuplicate(committed.duplicate())
+                .addAllPicked(committed.picked())
                 .build();
     }
 

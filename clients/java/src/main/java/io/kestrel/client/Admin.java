@@ -10,6 +10,9 @@ import io.kestrel.model.DeclinedFollowUps;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Pool;
+import io.kestrel.model.PoolChange;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
@@ -24,25 +27,29 @@ import io.kestrel.model.Vouch;
 import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.DeclinedWire;
+import io.kestrel.protocol.PoolWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.StoreGrpc;
 import io.kestrel.protocol.TopWire;
 import io.kestrel.protocol.ViewWire;
+import io.kestrel.protocol.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operator can ask of a cluster. Each call blocks. Except for rules and follow-ups it is made once, to the first node that answers. It fails
+ * What an operator can ask of a cluster. Each call blocks. Except for rules, pools and follow-ups it is made once, to the first node that answers. It fails
  * with an {@link UnavailableException} if trying again may help, and otherwise an {@link InvalidRequestException}. A client's calls are
  * served only within its history, like its appends. Those of a {@link NodeHandle} go to that node, whatever its history.
  */
@@ -224,13 +231,60 @@ public final class Admin {
     /** @param beforeSending runs before each attempt, and must not block. If it never ran, this call has changed nothing. */
     public Position change(RuleChange change, Runnable beforeSending) {
         Limits.validate(change);
+        return change(
+                AdminGrpc.getChangeRuleMethod(),
+                RuleWire.toWire(change),
+                change.key(),
+                beforeSending,
+                AdminWire.RuleChanged::getPosition);
+    }
+
+    /** Sets a pool, in place of any of the same name. It returns and fails as {@link #setRule} does. */
+    public Position setPool(Pool pool) {
+        return change(PoolChange.set(pool));
+    }
+
+    /** As {@link #setPool}. It is no error if there is no such pool. */
+    public Position removePool(String name) {
+        return change(PoolChange.remove(name));
+    }
+
+    /** As {@link #change(RuleChange)}. */
+    public Position change(PoolChange change) {
+        return change(change, () -> {});
+    }
+
+    /** As {@link #change(RuleChange, Runnable)}. */
+    public Position change(PoolChange change, Runnable beforeSending) {
+        PoolLimits.validate(change);
+        return change(
+                AdminGrpc.getChangePoolMethod(),
+                PoolWire.toWire(change),
+                change.key(),
+                beforeSending,
+                AdminWire.PoolChanged::getPosition);
+    }
+
+    /** A token that may read is enough. */
+    public Optional<Pool> pool(String name) {
+        PoolLimits.validateName(name);
+        var request = Wire.GetPoolRequest.newBuilder().setName(name).build();
+        Wire.PoolLookup found = askUntilTimeout(AdminGrpc.getGetPoolMethod(), request);
+        return found.hasPool() ? Optional.of(PoolWire.fromWire(found.getPool())) : Optional.empty();
+    }
+
+    private <Q extends MessageLite, A> Position change(
+            MethodDescriptor<Q, A> method,
+            Q request,
+            String key,
+            Runnable beforeSending,
+            ToLongFunction<A> positionIn) {
         try {
-            var changed =
-                    askUntilTimeout(AdminGrpc.getChangeRuleMethod(), any -> RuleWire.toWire(change), beforeSending);
-            return changed.lineage().handOut(Position.of(changed.answer().getPosition()));
+            var changed = askUntilTimeout(method, any -> request, beforeSending);
+            return changed.lineage().handOut(Position.of(positionIn.applyAsLong(changed.answer())));
         } catch (UnavailableException e) {
             throw new UnavailableException(
-                    "The change with the key %s may or may not take effect: %s".formatted(change.key(), e.getMessage()),
+                    "The change with the key %s may or may not take effect: %s".formatted(key, e.getMessage()),
                     e.retryAfter());
         }
     }
@@ -358,7 +412,8 @@ public final class Admin {
                 throw e;
             } catch (UnavailableException e) {
                 inDoubt |= sent.get()
-                        && method.equals(AdminGrpc.getChangeRuleMethod())
+                        && (method.equals(AdminGrpc.getChangeRuleMethod())
+                                || method.equals(AdminGrpc.getChangePoolMethod()))
                         && !String.valueOf(e.getMessage()).contains(RuleChange.STILL_CHECKING);
                 long pauseNanos = Math.max(e.retryAfter().toNanos(), LEAST_PAUSE_NANOS);
                 if (!route.triesAgain() || deadlineNanos - System.nanoTime() <= pauseNanos) throw e;

@@ -45,7 +45,10 @@ final class Handouts {
 
     private static Committed of(Lineage lineage, Committed committed) {
         return new Committed(
-                lineage.handOut(committed.first()), lineage.handOut(committed.last()), committed.duplicate());
+                lineage.handOut(committed.first()),
+                lineage.handOut(committed.last()),
+                committed.duplicate(),
+                committed.picked());
     }
 
     private static Declined of(Lineage lineage, Declined declined) {

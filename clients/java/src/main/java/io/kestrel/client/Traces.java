@@ -77,7 +77,7 @@ public final class Traces {
         FollowUp later = extras.followUp();
         if (later != null) {
             var traced = new FollowUp(later.delay(), add(context, later.events()), later.unless());
-            extras = new AppendExtras(extras.notAfter(), traced, extras.ack());
+            extras = new AppendExtras(extras.notAfter(), traced, extras.ack(), extras.pick());
         }
         return new Append(
                 add(context, append.events()),

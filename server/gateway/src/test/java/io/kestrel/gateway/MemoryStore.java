@@ -21,6 +21,8 @@ import io.kestrel.model.Matches;
 import io.kestrel.model.Member;
 import io.kestrel.model.Newest;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.PoolChange;
+import io.kestrel.model.PoolLookup;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -415,6 +417,16 @@ public final class MemoryStore implements EventStore, Administration {
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
         ruleChanges.add(change);
         return snapshot(Consistency.FRESH, caller).thenApply(Snapshot::head);
+    }
+
+    @Override
+    public CompletableFuture<Position> changePool(PoolChange change, Caller caller) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("pools"));
+    }
+
+    @Override
+    public CompletableFuture<PoolLookup> pool(String name, Consistency consistency, Caller caller) {
+        return snapshot(consistency, caller).thenApply(snapshot -> new PoolLookup(snapshot.head(), null));
     }
 
     @Override

@@ -3,7 +3,10 @@ package io.kestrel.node;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.folder.Lineage;
 import io.kestrel.model.BatchPage;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.PoolChange;
+import io.kestrel.model.PoolLookup;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
@@ -16,6 +19,7 @@ import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.FollowUps;
 import io.kestrel.node.commit.Appends;
 import io.kestrel.node.declined.NodeFollowUps;
+import io.kestrel.node.pool.PoolReads;
 import io.kestrel.node.read.LogExport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +74,19 @@ record NodeAdministration(Supplier<NodeRuntime> runtime, Path folder) implements
     @Override
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
         return runtime.get().store().appends().changeRule(change, caller);
+    }
+
+    @Override
+    public CompletableFuture<Position> changePool(PoolChange change, Caller caller) {
+        return runtime.get().store().appends().changePool(change, caller);
+    }
+
+    @Override
+    public CompletableFuture<PoolLookup> pool(String name, Consistency consistency, Caller caller) {
+        return runtime.get()
+                .store()
+                .reads()
+                .inPool(consistency, caller, view -> PoolReads.lookUp(name, view, caller.charge()));
     }
 
     @Override

@@ -27,7 +27,7 @@ public record FindingsDigest(long keys, long latestKeys, long clauses, long rule
     }
 
     /** SplitMix64's step. Digests of parts are added up, so that their order does not matter. */
-    static long mix(long digest, long value) {
+    public static long mix(long digest, long value) {
         long mixed = (digest + 1) * 0x9e3779b97f4a7c15L + value;
         mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
         mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;

@@ -17,6 +17,7 @@ import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.flat.FlatGroup;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ public final class Sequencer {
     private final RuleActivity activity;
     private RuleSet rules;
     private long timestampMillis;
+    private @Nullable AcceptedEvents observer;
+    private @Nullable Reason againstPick;
 
     /** Continues a log that is committed as far as {@code log} reaches, with nothing in flight. */
     public Sequencer(History log, RuleSet rules, WindowSize size, RuleActivity activity) {
@@ -69,6 +72,21 @@ public final class Sequencer {
     /** Says which timestamp the next appends will have. Only those with a deadline need it. */
     public void stampWith(long millis) {
         timestampMillis = millis;
+    }
+
+    /** It is shown every event that is accepted from now on. */
+    public void showEventsTo(AcceptedEvents only) {
+        observer = only;
+    }
+
+    /** Says why the next append, which has a pick, can have no tags. Unless it {@link #needsNoChoice}, none is admitted otherwise. */
+    public void declinePickFor(Reason reason) {
+        againstPick = reason;
+    }
+
+    /** Whether a pick's key or condition decides its answer. The findings must be such as it {@link #canAdmit}. */
+    public boolean needsNoChoice(Findings findings) {
+        return isRepeat(findings) || brokenClause(findings, 0) != null;
     }
 
     /** False while the index is too far behind. Appends then wait, because the window may forget nothing. */
@@ -149,6 +167,7 @@ public final class Sequencer {
                 // Record the tags now, before the batch commits. The next buyer of this seat may be in the same
                 // batch, where the index cannot see this sale.
                 answers[member] = window.add(group, member);
+                if (observer != null) observer.onAccepted(group, member);
                 if (receipt != null) receipts.acknowledge(receipt);
                 restsOn = window.tip();
                 accepted++;
@@ -179,6 +198,13 @@ public final class Sequencer {
         long notAfterMillis = findings.group().notAfter(member);
         if (timestampMillis > notAfterMillis)
             return new PastDeadline(Instant.ofEpochMilli(notAfterMillis), Instant.ofEpochMilli(timestampMillis));
+        if (findings.group().pick() != null) return takeReasonAgainstPick();
         return findings.balances(member).reasonToDecline(window, activity);
+    }
+
+    private Reason takeReasonAgainstPick() {
+        Reason reason = Objects.requireNonNull(againstPick, "a pick would have committed with no tags");
+        againstPick = null;
+        return reason;
     }
 }

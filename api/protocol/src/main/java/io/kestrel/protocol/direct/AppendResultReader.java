@@ -39,6 +39,7 @@ final class AppendResultReader {
     private static AppendResult committed(ProtoReader in) throws IOException {
         long first = 0;
         long last = 0;
+        List<String> picked = List.of();
         boolean duplicate = false;
         int outer = in.enter();
         while (in.hasMore()) {
@@ -47,16 +48,21 @@ final class AppendResultReader {
                 case Wire.Committed.FIRST_FIELD_NUMBER << 3 | VARINT -> first = in.number();
                 case Wire.Committed.LAST_FIELD_NUMBER << 3 | VARINT -> last = in.number();
                 case Wire.Committed.DUPLICATE_FIELD_NUMBER << 3 | VARINT -> duplicate = in.number() != 0;
+                case Wire.Committed.PICKED_FIELD_NUMBER << 3 | SIZED -> {
+                    if (picked.isEmpty()) picked = new ArrayList<>();
+                    picked.add(in.text());
+                }
                 default -> in.skip(tag);
             }
         }
         in.leave(outer);
-        return new AppendResult.Committed(Position.of(first), Position.of(last), duplicate);
+        return new AppendResult.Committed(Position.of(first), Position.of(last), duplicate, picked);
     }
 
     /** Null for the rarer reasons. */
     private static @Nullable AppendResult declined(ProtoReader in) throws IOException {
         boolean hasOtherFields = false;
+        boolean noneFits = false;
         int limit = -1;
         String rule = null;
         String limited = "";
@@ -70,6 +76,7 @@ final class AppendResultReader {
             switch (tag) {
                 case Wire.Declined.LIMIT_FIELD_NUMBER << 3 | VARINT -> limit = (int) in.number();
                 case Wire.Declined.RULE_FIELD_NUMBER << 3 | SIZED -> rule = in.text();
+                case Wire.Declined.NONE_FITS_FIELD_NUMBER << 3 | VARINT -> noneFits = in.number() != 0;
                 case Wire.Declined.TAG_FIELD_NUMBER << 3 | SIZED -> limited = in.text();
                 case Wire.Declined.BALANCE_FIELD_NUMBER << 3 | VARINT ->
                     balance = CodedInputStream.decodeZigZag64(in.number());
@@ -83,6 +90,7 @@ final class AppendResultReader {
             }
         }
         in.leave(outer);
+        if (noneFits) return new AppendResult.Declined(new AppendResult.NoneFits(), Position.of(position), duplicate);
         if (hasOtherFields || (rule == null && limit < 0)) return null;
         AppendResult.Reason reason = rule != null
                 ? new AppendResult.BrokenRule(rule, limited, balance, atMost)

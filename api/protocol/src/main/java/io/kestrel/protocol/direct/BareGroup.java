@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * copied as it is and in its place, whether or not this class knows it.
  */
 public final class BareGroup {
-    private enum Message {
+    enum Message {
         GROUP,
         APPEND,
         FOLLOW_UP,

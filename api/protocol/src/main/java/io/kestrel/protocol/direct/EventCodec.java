@@ -28,6 +28,7 @@ final class EventCodec {
         if (event.id() != null) out.text(Wire.Event.ID_FIELD_NUMBER, event.id().toString());
         if (!event.metadata().isEmpty()) event.metadata().forEach((name, value) -> writeMetadata(out, name, value));
         if (!event.amounts().isEmpty()) event.amounts().forEach((tag, amount) -> writeAmount(out, tag, amount));
+        out.flag(Wire.Event.PER_PICKED_FIELD_NUMBER, event.perPicked());
         out.end(mark);
     }
 

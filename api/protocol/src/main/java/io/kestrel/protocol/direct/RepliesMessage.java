@@ -19,6 +19,7 @@ public final class RepliesMessage {
         out.number(Wire.Committed.FIRST_FIELD_NUMBER, committed.first().value());
         out.number(Wire.Committed.LAST_FIELD_NUMBER, committed.last().value());
         out.flag(Wire.Committed.DUPLICATE_FIELD_NUMBER, committed.duplicate());
+        out.texts(Wire.Committed.PICKED_FIELD_NUMBER, committed.picked());
         out.end(mark);
         out.end(result);
         out.end(reply);

@@ -75,6 +75,12 @@ final class RequestCodec {
             out.text(Wire.Ack.RECEIPT_FIELD_NUMBER, extras.ack().token());
             out.end(mark);
         }
+        if (extras.pick() != null) {
+            int mark = out.begin(Wire.Append.PICK_FIELD_NUMBER);
+            out.texts(Wire.Pick.POOLS_FIELD_NUMBER, extras.pick().pools());
+            out.number(Wire.Pick.COUNT_FIELD_NUMBER, extras.pick().count());
+            out.end(mark);
+        }
     }
 
     private static void write(ProtoWriter out, FollowUp followUp) {

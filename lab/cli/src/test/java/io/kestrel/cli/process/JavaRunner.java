@@ -259,6 +259,8 @@ final class JavaRunner implements Runner {
             case AppendResult.PastDeadline _ -> "deadline";
             case AppendResult.StaleReceipt _ -> "staleReceipt";
             case AppendResult.Abandoned _ -> "abandoned";
+            case AppendResult.NoneFits _ -> "noneFits";
+            case AppendResult.UnusablePool _ -> "unusablePool";
         };
     }
 

@@ -24,6 +24,7 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -137,6 +138,8 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Admin/ChangeRule | scoped | set:{name:'paid',tagPrefix:'b',taken:'$READ',atMost:9}
             kestrel.v1.Admin/ChangeRule | scoped | set:{name:'$RULE',tagPrefix:'b',taken:'SeatPaid',atMost:9}
             kestrel.v1.Admin/ChangeRule | scoped | remove:'$RULE'
+            kestrel.v1.Admin/ChangePool | scoped | set:{name:'gig',rule:'$RULE',rows:{tags:'fan:1'}}
+            kestrel.v1.Admin/GetPool | open | name:'gig'
             kestrel.v1.Admin/CheckRule | scoped | rule:{name:'a',tagPrefix:'fan:',taken:'MailSent',returned:'$READ'}
             GET /v1/top | closed |
             kestrel.v1.Admin/Top | closed |
@@ -213,6 +216,9 @@ class ScopeMatrixTest extends SecureProcessTest {
             GET /v1/rules | open |
             GET /v1/rules/one-refund | open |
             DELETE /v1/rules/$RULE | scoped |
+            PUT /v1/pools/NEW_KEY | scoped | {rule:'$RULE',rows:[['fan:1']]}
+            GET /v1/pools/one-refund | open |
+            DELETE /v1/pools/$RULE | scoped |
             POST /v1/admin/check-rule | scoped | {tagPrefix:'fan:',taken:['$READ'],atMost:0}
             POST /v1/admin/init | closed |
             POST /v1/admin/add-voter | closed |
@@ -327,6 +333,8 @@ class ScopeMatrixTest extends SecureProcessTest {
     private void fill(KestrelClient admin) {
         admin.admin().setRule(Rule.onPrefix("one-refund", "fan:", 1, "SeatRefunded"));
         admin.admin().setRule(Rule.onPrefix("payments", "fan:", 9, "SeatPaid"));
+        for (String rule : List.of("one-refund", "payments"))
+            admin.admin().setPool(new Pool(rule, rule, List.of(List.of("fan:1"))));
         committed(admin.append(Append.of(Event.of("SeatPaid", "a"))));
         committed(admin.append(Append.of(Event.of("MailFailed")).withKey("mail")));
         committed(admin.append(

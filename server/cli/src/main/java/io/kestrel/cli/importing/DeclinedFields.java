@@ -36,13 +36,17 @@ final class DeclinedFields {
                 "notAfter",
                 "timestamp",
                 "consumer",
+                "noneFits",
+                "pool",
+                "problem",
                 "staleReceipt");
         for (String field = fields.next(); field != null; field = fields.next()) {
             declined.values.put(
                     field,
                     switch (field) {
                         case "position", "limit", "balance", "atMost" -> LineValues.whole(json, PATH + field);
-                        case "abandoned", "missingAmount", "staleReceipt" -> LineValues.flag(json, PATH + field);
+                        case "abandoned", "missingAmount", "staleReceipt", "noneFits" ->
+                            LineValues.flag(json, PATH + field);
                         default -> LineValues.string(json, PATH + field);
                     });
         }
@@ -59,6 +63,8 @@ final class DeclinedFields {
         if (values.takeFlag("abandoned")) return new AppendResult.Abandoned();
         if (values.takeFlag("missingAmount")) return new AppendResult.MissingAmount(name("rule"), name("tag"));
         if (values.takeFlag("staleReceipt")) return new AppendResult.StaleReceipt(name("consumer"));
+        if (values.takeFlag("noneFits")) return new AppendResult.NoneFits();
+        if (values.has("pool")) return new AppendResult.UnusablePool(name("pool"), problem());
         if (values.has("notAfter")) return new AppendResult.PastDeadline(time("notAfter"), time("timestamp"));
         long atMost = values.takeIfGiven("atMost").orElse(Limit.UNBOUNDED);
         if (values.has("rule"))
@@ -67,6 +73,14 @@ final class DeclinedFields {
             return new AppendResult.BrokenLimit(
                     (int) upTo(Integer.MAX_VALUE, "limit"), name("tag"), values.take("balance", Long.class), atMost);
         throw malformed("declined", "gives no reason; for a key that was given up, add \"abandoned\":true");
+    }
+
+    private AppendResult.UnusablePool.Problem problem() {
+        String given = name("problem");
+        for (var problem : AppendResult.UnusablePool.Problem.values()) {
+            if (problem.word().equals(given)) return problem;
+        }
+        throw malformed(PATH + "problem", "is none that a pool can have; export it again");
     }
 
     private String name(String field) {

@@ -19,6 +19,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Picked;
 import io.kestrel.model.Query;
 import io.kestrel.node.importing.SourceEvent;
 import io.kestrel.node.importing.SourceLine;
@@ -62,13 +63,14 @@ final class LineParser {
             "dataBase64",
             "amounts",
             "followUp",
+            "picked",
             "writer");
     private static final String MORE = "more";
     private static final String MORE_EVENTS = "moreEvents";
     private static final String JOINED = "joined";
     private static final List<String> FIELDS = withThoseOfRecords(EVENT_FIELDS);
-    private static final List<String> NOT_IN_A_FOLLOW_UP =
-            withThoseOfRecords(List.of("position", "cursor", "timestamp", "key", "appendSize", "followUp", "writer"));
+    private static final List<String> NOT_IN_A_FOLLOW_UP = withThoseOfRecords(
+            List.of("position", "cursor", "timestamp", "key", "appendSize", "followUp", "picked", "writer"));
     private static final int LONGEST_ECHO = 200;
     private static final char BYTE_ORDER_MARK = 0xFEFF;
 
@@ -129,6 +131,9 @@ final class LineParser {
         @Nullable
         FollowUp followUp;
 
+        @Nullable
+        Picked picked;
+
         String writer = "";
         Next next = Next.UNSAID;
         boolean joined;
@@ -167,6 +172,7 @@ final class LineParser {
         if (!envelope.writer.isEmpty()) source = source.writtenBy(envelope.writer);
         if (envelope.next != Next.UNSAID || envelope.joined || recordsBefore > 0)
             source = source.withMarks(recordsBefore, envelope.next, envelope.joined);
+        if (envelope.picked != null) source = source.withPicked(envelope.picked);
         return envelope.followUp == null ? source : source.followedBy(envelope.followUp);
     }
 
@@ -196,6 +202,7 @@ final class LineParser {
                 case "writer" -> envelope.writer = string(json, field);
                 case "key" -> envelope.key = string(json, field);
                 case "followUp" -> envelope.followUp = followUp(json);
+                case "picked" -> envelope.picked = picked(json);
                 case "type" -> type = string(json, field);
                 case "tags" -> tags = strings(json, field);
                 case "id" -> id = uuid(string(json, field));
@@ -234,6 +241,13 @@ final class LineParser {
             }
         }
         return new FollowUp(Duration.ofMillis(afterMillis), events, unless);
+    }
+
+    private static Picked picked(JsonParser json) throws IOException {
+        Map<String, List<String>> names = new HashMap<>();
+        for (var fields = LineFields.ofObject(json, "picked", "pools", "tags"); fields.next() instanceof String field; )
+            names.put(field, strings(json, "picked." + field));
+        return new Picked(names.getOrDefault("pools", List.of()), names.getOrDefault("tags", List.of()));
     }
 
     private static Query query(JsonParser json) throws IOException {

@@ -20,13 +20,14 @@ import io.kestrel.model.AppendResult.Unknown;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Position;
 import java.time.Instant;
+import java.util.List;
 
 /** The answer to an append, as a command gives it. */
 record AnswerReport(int exitCode, String text, ObjectNode json) {
     static AnswerReport of(AppendResult answer, String key) {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         return switch (answer) {
-            case Committed(Position first, Position last, boolean duplicate) ->
+            case Committed(Position first, Position last, boolean duplicate, List<String> _) ->
                 new AnswerReport(
                         ExitCode.OK,
                         "Committed at " + EventFormat.place(first)
@@ -100,6 +101,10 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
                 json.put("notAfter", notAfter.toString()).put("timestamp", timestamp.toString());
             case AppendResult.StaleReceipt(String consumer) ->
                 json.put("consumer", consumer).put("staleReceipt", true);
+            case AppendResult.NoneFits() -> json.put("noneFits", true);
+            case AppendResult.UnusablePool unusable ->
+                json.put("pool", unusable.pool())
+                        .put("problem", unusable.problem().word());
             case Abandoned() -> json.put("abandoned", true);
         }
         return json.put("position", declined.position().value()).put("duplicate", declined.duplicate());

@@ -10,7 +10,9 @@ import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.Batch;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.ControlRecord;
+import io.kestrel.log.batch.PickedPart;
 import io.kestrel.model.FollowUp;
+import io.kestrel.model.Picked;
 import io.kestrel.node.importing.SourceLine.Next;
 import io.kestrel.node.importing.SourceRecord;
 import io.kestrel.protocol.FromWire;
@@ -114,11 +116,20 @@ final class HistoryLines {
         batch.forEachPart(
                 AppendPart.FOLLOW_UP,
                 (_, position, bytes, at, length) -> followUps.put(position, FromWire.followUp(bytes, at, length)));
+        Map<Long, Picked> picks = new HashMap<>();
+        batch.forEachPart(
+                AppendPart.PICKED,
+                (_, position, bytes, at, length) -> picks.put(position, PickedPart.decode(bytes, at, length)));
         for (long position = Math.max(after + 1, batch.firstPosition()); position <= batch.lastPosition(); position++) {
             ObjectNode json = EventFormat.toJson(batch.event(position));
             if (keys.get(position) instanceof AppendKey append) {
                 json.put("key", append.key());
                 if (append.eventCount() > 1) json.put("appendSize", append.eventCount());
+            }
+            if (picks.get(position) instanceof Picked picked) {
+                ObjectNode part = json.putObject("picked");
+                picked.pools().forEach(part.putArray("pools")::add);
+                picked.tags().forEach(part.putArray("tags")::add);
             }
             endLine(Next.EVENT);
             last = new Line(

@@ -11,6 +11,7 @@ import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.KeyLookup;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Matches;
@@ -238,6 +239,9 @@ public final class Call {
     /** The answer's reason may hold what the token cannot see. */
     public DryRun dryRun(Append append, boolean receiptHolds) {
         Limits.validate(append);
+        if (append.extras().pick() != null)
+            throw InvalidRequestException.malformed(
+                    "pick", "cannot be explained, since only the leader chooses; name the tags in the events instead");
         return new ScopedStore(admission, permit, caller)
                 .dryRun(FlatGroup.of(Group.of(append)), receiptHolds)
                 .join();
@@ -348,12 +352,21 @@ public final class Call {
         Limits.validate(change);
         if (!permit.readsEverything()) {
             if (change.rule() instanceof Rule added) ScopeCheck.require(permit, added);
-            rules(justBefore(change.name()), Consistency.FRESH).rules().stream()
-                    .limit(1)
-                    .filter(rule -> rule.name().equals(change.name()))
-                    .forEach(replaced -> ScopeCheck.require(permit, replaced));
+            requireRuleInScope(change.name());
         }
         return admin.changeRule(change, caller).join();
+    }
+
+    /** One that is not in force passes. */
+    void requireRuleInScope(String name) {
+        rules(justBefore(name), Consistency.FRESH).rules().stream()
+                .limit(1)
+                .filter(rule -> rule.name().equals(name))
+                .forEach(rule -> ScopeCheck.require(permit, rule));
+    }
+
+    public PoolCalls pools(Administration admin) {
+        return new PoolCalls(this, admin, caller);
     }
 
     public RuleViolations checkRule(Administration admin, Rule rule, String afterTag) {

@@ -13,6 +13,7 @@ import io.kestrel.protocol.AdminGrpc;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.DeclinedWire;
 import io.kestrel.protocol.FromWire;
+import io.kestrel.protocol.PoolWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.StatusWire;
 import io.kestrel.protocol.TopWire;
@@ -63,6 +64,19 @@ final class AdminService {
                                 .setPosition(call.changeRule(admin, RuleWire.fromWire(request))
                                         .value())
                                 .build())
+                .unary(
+                        AdminGrpc.getChangePoolMethod(),
+                        (request, call) -> AdminWire.PoolChanged.newBuilder()
+                                .setPosition(call.pools(admin)
+                                        .change(PoolWire.fromWire(request))
+                                        .value())
+                                .build())
+                .unary(
+                        AdminGrpc.getGetPoolMethod(),
+                        (request, call) -> PoolWire.toWire(call.pools(admin)
+                                .lookUp(
+                                        request.getName(),
+                                        StoreService.consistency(request.hasAtLeast(), request.getAtLeast(), call))))
                 .unary(
                         AdminGrpc.getCheckRuleMethod(),
                         (request, call) -> RuleWire.toWire(

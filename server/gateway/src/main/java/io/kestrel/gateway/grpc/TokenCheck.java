@@ -38,6 +38,8 @@ final class TokenCheck {
             Map.entry("kestrel.v1.Consumers/Replay", Grant.RULES),
             Map.entry("kestrel.v1.Consumers/Discard", Grant.RULES),
             Map.entry("kestrel.v1.Admin/ChangeRule", Grant.RULES),
+            Map.entry("kestrel.v1.Admin/ChangePool", Grant.RULES),
+            Map.entry("kestrel.v1.Admin/GetPool", Grant.READ),
             Map.entry("kestrel.v1.Admin/CheckRule", Grant.RULES),
             Map.entry("kestrel.v1.Admin/ListDeclinedFollowUps", Grant.READ),
             Map.entry("kestrel.v1.Admin/RetryFollowUp", Grant.RULES),

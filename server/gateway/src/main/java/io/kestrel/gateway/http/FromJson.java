@@ -100,8 +100,10 @@ final class FromJson {
         UUID id = null;
         Map<String, String> metadata = Map.of();
         Map<String, Long> amounts = Map.of();
-        for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata", "amounts")) {
+        boolean perPicked = false;
+        for (String field : in.fields("type", "tags", "data", "dataBase64", "id", "metadata", "amounts", "perPicked")) {
             switch (field) {
+                case "perPicked" -> perPicked = in.flag();
                 case "amounts" ->
                     amounts = in.numberMap(
                             Limits.TAGS_PER_EVENT,
@@ -116,7 +118,7 @@ final class FromJson {
                 }
             }
         }
-        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata, amounts);
+        return new Event(type, tags, data == null ? Data.EMPTY : data, id, metadata, amounts, perPicked);
     }
 
     private static Append readAppend(JsonIn in, @Nullable String headerKey, boolean lone) {
@@ -126,8 +128,8 @@ final class FromJson {
         String key = headerKey;
         boolean wantsMissed = false;
         AppendExtras extras = AppendExtras.NONE;
-        for (String field :
-                in.fields("events", "condition", "limits", "notAfter", "key", "wantsMissed", "ack", "followUp")) {
+        for (String field : in.fields(
+                "events", "condition", "limits", "notAfter", "key", "wantsMissed", "ack", "followUp", "pick")) {
             switch (field) {
                 case "events" -> events = in.list(Limits.EVENTS_PER_APPEND, FromJson::event);
                 case "condition" -> condition = condition(in);
@@ -135,6 +137,7 @@ final class FromJson {
                 case "key" -> key = key(in, headerKey);
                 case "notAfter" -> extras = extras.withNotAfter(in.instant());
                 case "followUp" -> extras = extras.withFollowUp(followUp(in));
+                case "pick" -> extras = extras.withPick(PoolRoutes.pick(in));
                 case "ack" -> extras = extras.withAck(ConsumerJson.receipt(in));
                 default -> wantsMissed = in.flag();
             }

@@ -118,8 +118,10 @@ final class HttpAnswers {
     private static void write(JsonOut out, AppendResult answer, String key) {
         out.object(() -> {
             switch (answer) {
-                case Committed(Position first, Position last, boolean duplicate) ->
+                case Committed(Position first, Position last, boolean duplicate, List<String> picked) -> {
                     out.field("first", first).position("last", last).field("duplicate", duplicate);
+                    if (!picked.isEmpty()) out.field("picked", picked);
+                }
                 case Conflict conflict -> conflict(out, conflict);
                 case Refused(String reason, Duration retryAfter) ->
                     out.field("error", "refused")
@@ -151,6 +153,10 @@ final class HttpAnswers {
                 out.field("notAfter", notAfter).field("timestamp", timestamp);
             case AppendResult.StaleReceipt(String consumer) ->
                 out.field("consumer", consumer).field("staleReceipt", true);
+            case AppendResult.NoneFits() -> out.field("noneFits", true);
+            case AppendResult.UnusablePool unusable ->
+                out.field("pool", unusable.pool())
+                        .field("problem", unusable.problem().word());
             case Abandoned() -> out.field("abandoned", true);
         }
         out.position("position", declined.position()).field("duplicate", declined.duplicate());

@@ -43,6 +43,7 @@ public final class HttpServer implements AutoCloseable {
         List<Route> routes = new ArrayList<>(StoreRoutes.all());
         routes.addAll(AdminRoutes.all(admin));
         routes.addAll(new RuleRoutes(admin).all());
+        routes.addAll(new PoolRoutes(admin).all());
         routes.addAll(new FollowUpRoutes(admin).all());
         routes.addAll(ConsumerRoutes.all());
         routes.addAll(DcbRoutes.all());

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, sets, removes and checks rules. Whoever may read may list them, since a Declined names them anyway. */
@@ -87,11 +88,18 @@ record RuleRoutes(Administration admin) {
     }
 
     private void change(@Nullable Rule rule, boolean force, Request request, Call call, Response response) {
+        answerChange(
+                request,
+                response,
+                key -> call.changeRule(admin, new RuleChange(request.lastSegment(), rule, key, force)));
+    }
+
+    /** @param change takes the key */
+    static void answerChange(Request request, Response response, Function<String, Position> change) {
         String key = Objects.requireNonNullElseGet(request.idempotencyKey(), Keys::next);
-        var change = new RuleChange(request.lastSegment(), rule, key, force);
         Position position;
         try {
-            position = call.changeRule(admin, change);
+            position = change.apply(key);
         } catch (RuntimeException e) {
             if (!(Causes.unwrap(e) instanceof UnavailableException unsettled)) throw e;
             // It may have reached the log, so a 503 would promise too much.

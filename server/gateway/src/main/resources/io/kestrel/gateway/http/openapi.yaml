@@ -284,6 +284,37 @@ paths:
         "200": {$ref: "#/components/responses/RuleChanged"}
         "504": {$ref: "#/components/responses/RuleChangeUnknown"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/pools/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}]
+    get:
+      operationId: getPool
+      summary: One pool
+      parameters:
+        - {name: consistency, in: query, schema: {$ref: "#/components/schemas/Consistency"}}
+        - {name: atLeast, in: query, schema: {$ref: "#/components/schemas/Cursor"}}
+      responses:
+        "200":
+          description: The pool.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+        "404": {description: There is none of this name.}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: setPool
+      summary: Set a pool, in place of any of the same name
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/RuleChanged"}
+        "504": {$ref: "#/components/responses/RuleChangeUnknown"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: removePool
+      summary: Remove a pool, if there is one of this name
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      responses:
+        "200": {$ref: "#/components/responses/RuleChanged"}
+        "504": {$ref: "#/components/responses/RuleChangeUnknown"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/consumers:
     get:
       operationId: listConsumers
@@ -800,6 +831,7 @@ components:
         id: {type: string, format: uuid}
         metadata: {type: object, maxProperties: 64, additionalProperties: {type: string}}
         amounts: {type: object, description: For some of `tags`., additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}}
+        perPicked: {type: boolean, writeOnly: true, description: "With a `pick`: it is repeated for each picked tag, with that tag added."}
     StoredEvent:
       allOf: [{$ref: "#/components/schemas/Event"}]
       required: [position, timestamp]
@@ -891,13 +923,31 @@ components:
         atMost: {type: integer, format: int64, minimum: 0, description: Only a rule that sums may leave it out.}
         sum: {type: boolean, description: Sums amounts in place of counting events.}
         force: {type: boolean, writeOnly: true, description: Sets it although it would decline pending follow-ups.}
+    Pool:
+      description: Up to 200,000 tags, of 8 MiB in all, that appends may pick from. No tag may be there twice.
+      type: object
+      additionalProperties: false
+      required: [rule, rows]
+      properties:
+        name: {$ref: "#/components/schemas/RuleName"}
+        rule: {$ref: "#/components/schemas/RuleName"}
+        rows:
+          description: Best first. Tags that follow each other in a row are neighbours.
+          type: array
+          minItems: 1
+          items: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Name"}}
     Declined:
-      description: Has one of `limit`, `rule`, `notAfter`, `abandoned` and `staleReceipt`.
+      description: Has one of `limit`, `rule`, `notAfter`, `abandoned`, `staleReceipt`, `noneFits` and `pool`.
       type: object
       properties:
         limit: {type: integer, description: Counted from 0.}
         rule: {$ref: "#/components/schemas/RuleName"}
         abandoned: {type: boolean}
+        noneFits: {type: boolean, description: "No row of the pick's pools had so many free neighbours at `position`."}
+        pool: {$ref: "#/components/schemas/RuleName"}
+        problem:
+          description: Why `pool` cannot serve the pick.
+          enum: [unknown_pool, rows_too_short, rule_not_in_force, tag_not_covered, events_not_counted]
         missingAmount: {type: boolean, description: "The rule sums, and an event has no amount for `tag`."}
         notAfter: {type: string, format: date-time}
         timestamp: {type: string, format: date-time, description: The one that a late append would have had.}
@@ -927,6 +977,14 @@ components:
           properties: {consumer: {$ref: "#/components/schemas/RuleName"}, receipt: {type: string}}
         wantsMissed: {type: boolean, description: Whether a conflict should carry the events that caused it.}
         followUp: {$ref: "#/components/schemas/FollowUp"}
+        pick:
+          description: Takes the first `count` free neighbours in one row, by pool, row and place. Not in a group of several.
+          type: object
+          additionalProperties: false
+          required: [pools, count]
+          properties:
+            pools: {type: array, minItems: 1, maxItems: 100, items: {$ref: "#/components/schemas/RuleName"}}
+            count: {type: integer, minimum: 1, maximum: 10000}
     FollowUp:
       description: >
         Events that the store appends by itself, once afterMillis have passed since the append. They
@@ -946,6 +1004,7 @@ components:
         last: {$ref: "#/components/schemas/Position"}
         cursor: {$ref: "#/components/schemas/Cursor"}
         duplicate: {type: boolean}
+        picked: {type: array, items: {type: string}, description: "In the answer to an append with a `pick`."}
     Explanation:
       type: object
       required: [wouldBe, key, clauses, balances, head]

@@ -13,6 +13,7 @@ import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.MissingAmount;
 import io.kestrel.model.AppendResult.PastDeadline;
 import io.kestrel.model.AppendResult.Reason;
+import io.kestrel.model.AppendResult.UnusablePool;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
 import io.kestrel.model.Position;
@@ -32,7 +33,7 @@ import java.util.function.Consumer;
  * record = 1 key position:8 reason | 2 name tag flags atMost:8 takenCount type* returnedCount type* | 3 name
  *        | 4 due position outcome text  | 8 rowKey value | 9 rowKey
  * reason = 0 | 1 limit tag balance:8 atMost:8 | 2 rule tag balance:8 atMost:8 | 3 rule tag | 4 notAfter:8 timestamp:8
- *        | 8 consumer
+ *        | 5 | 6 pool problem | 8 consumer
  * </pre>
  */
 public final class ControlCodec {
@@ -50,6 +51,9 @@ public final class ControlCodec {
     private static final int BROKEN_RULE = 2;
     private static final int MISSING_AMOUNT = 3;
     private static final int PAST_DEADLINE = 4;
+    private static final int NONE_FITS = 5;
+    private static final int UNUSABLE_POOL = 6;
+    private static final List<UnusablePool.Problem> PROBLEMS = List.of(UnusablePool.Problem.values());
 
     private static final int RULE_IS_ON_PREFIX = 1;
     private static final int RULE_SUMS = 2;
@@ -165,6 +169,12 @@ public final class ControlCodec {
     private static void write(FieldWriter out, Reason reason) {
         switch (reason) {
             case Abandoned _ -> out.varint(ABANDONED);
+            case AppendResult.NoneFits _ -> out.varint(NONE_FITS);
+            case UnusablePool(String pool, UnusablePool.Problem problem) -> {
+                out.varint(UNUSABLE_POOL);
+                out.text(pool);
+                out.varint(PROBLEMS.indexOf(problem));
+            }
             case BrokenLimit limit -> {
                 out.varint(BROKEN_LIMIT);
                 out.varint(limit.limit());
@@ -198,9 +208,9 @@ public final class ControlCodec {
         out.fixedLong(atMost);
     }
 
-    private static void write(FieldWriter out, List<String> types) {
-        out.varint(types.size());
-        types.forEach(out::text);
+    static void write(FieldWriter out, List<String> names) {
+        out.varint(names.size());
+        names.forEach(out::text);
     }
 
     private static ControlRecord read(FieldReader in) {
@@ -217,7 +227,7 @@ public final class ControlCodec {
                 boolean isPrefix = (flags & RULE_IS_ON_PREFIX) != 0;
                 boolean sums = (flags & RULE_SUMS) != 0;
                 long atMost = in.fixedLong();
-                yield new RuleAdded(new Rule(name, tag, isPrefix, readTypes(in), readTypes(in), atMost, sums));
+                yield new RuleAdded(new Rule(name, tag, isPrefix, readNames(in), readNames(in), atMost, sums));
             }
             case RULE_REMOVED -> new RuleRemoved(in.text());
             case FOLLOW_UP_ENDED -> new FollowUpEnded(readTurn(in), readOutcome(in), in.text());
@@ -231,6 +241,8 @@ public final class ControlCodec {
     private static Reason readReason(FieldReader in) {
         return switch (in.varint()) {
             case ABANDONED -> new Abandoned();
+            case NONE_FITS -> new AppendResult.NoneFits();
+            case UNUSABLE_POOL -> new UnusablePool(in.text(), readProblem(in));
             case BROKEN_LIMIT -> new BrokenLimit(in.varint(), in.text(), in.fixedLong(), in.fixedLong());
             case BROKEN_RULE -> new BrokenRule(in.text(), in.text(), in.fixedLong(), in.fixedLong());
             case MISSING_AMOUNT -> new MissingAmount(in.text(), in.text());
@@ -239,6 +251,12 @@ public final class ControlCodec {
                 new PastDeadline(Instant.ofEpochMilli(in.fixedLong()), Instant.ofEpochMilli(in.fixedLong()));
             default -> throw new MalformedBatchException("a key was closed for no known reason");
         };
+    }
+
+    private static UnusablePool.Problem readProblem(FieldReader in) {
+        int number = in.varint();
+        if (number >= PROBLEMS.size()) throw new MalformedBatchException("a pool had no known problem");
+        return PROBLEMS.get(number);
     }
 
     private static FollowUpTurn readTurn(FieldReader in) {
@@ -251,9 +269,9 @@ public final class ControlCodec {
         return OUTCOMES.get(number);
     }
 
-    private static List<String> readTypes(FieldReader in) {
-        List<String> types = new ArrayList<>();
-        for (int left = in.varint(); left > 0; left--) types.add(in.text());
-        return types;
+    static List<String> readNames(FieldReader in) {
+        List<String> names = new ArrayList<>();
+        for (int left = in.varint(); left > 0; left--) names.add(in.text());
+        return names;
     }
 }

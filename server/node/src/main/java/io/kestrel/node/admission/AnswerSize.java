@@ -84,9 +84,10 @@ public final class AnswerSize {
             return new AppendResult.Conflict(
                     conflict.cause(),
                     new AppendResult.Missed(List.of(), conflict.missed().head(), true));
-        return !keepsDeclined && answer instanceof AppendResult.Declined declined && declined.duplicate()
-                ? NO_ROOM
-                : answer;
+        boolean isFromTheLog = (answer instanceof AppendResult.Declined declined && declined.duplicate())
+                || (answer instanceof AppendResult.Committed done
+                        && !done.picked().isEmpty());
+        return !keepsDeclined && isFromTheLog ? NO_ROOM : answer;
     }
 
     public static long of(RuleList page) {

@@ -2,8 +2,9 @@ package io.kestrel.node.admission;
 
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.Limits;
+import java.util.List;
 
-/** What a group's answer holds for keys that were closed earlier. Their reasons come from the log, so the request has not paid. */
+/** What a group's answer holds for picked tags, and for the reasons of keys that were closed earlier. Those come from the log, so the request has not paid. */
 public final class ReasonSize {
     public static final int MOST_BYTES = Limits.NAME_BYTES + Limits.RULE_NAME_BYTES;
 
@@ -15,11 +16,18 @@ public final class ReasonSize {
     private ReasonSize() {}
 
     public static long of(AppendResult answer) {
+        if (answer instanceof AppendResult.Committed done) return done.picked().isEmpty() ? 0 : of(done.picked());
         if (!(answer instanceof AppendResult.Declined declined) || !declined.duplicate()) return 0;
         String rule = declined.reason() instanceof AppendResult.BrokenRule broken
                 ? broken.rule()
                 : declined.reason() instanceof AppendResult.MissingAmount missing ? missing.rule() : "";
         return Limits.utf8Bytes("tag", declined.tag()) + rule.length();
+    }
+
+    private static long of(List<String> picked) {
+        long bytes = Charge.ofFields(picked.size()) / COPIES;
+        for (String tag : picked) bytes += Limits.utf8Bytes("picked", tag);
+        return bytes;
     }
 
     /** @param reasonBytes of all the members together */

@@ -1,7 +1,10 @@
 package io.kestrel.node.api;
 
 import io.kestrel.model.BatchPage;
+import io.kestrel.model.Consistency;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.PoolChange;
+import io.kestrel.model.PoolLookup;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
@@ -62,6 +65,11 @@ public interface Administration {
      * and sending the same change again settles that.
      */
     CompletableFuture<Position> changeRule(RuleChange change, Caller caller);
+
+    /** As {@link #changeRule}. A large pool keeps this thread busy for a moment. */
+    CompletableFuture<Position> changePool(PoolChange change, Caller caller);
+
+    CompletableFuture<PoolLookup> pool(String name, Consistency consistency, Caller caller);
 
     /** Checks the next few of the rule's tags, those after {@code afterTag}, as of a fresh head. The rule need not be in force. */
     CompletableFuture<RuleViolations> checkRule(Rule rule, String afterTag, Caller caller);

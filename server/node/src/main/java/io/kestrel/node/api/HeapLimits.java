@@ -39,6 +39,9 @@ public final class HeapLimits {
     /** For the progress of appends that ran out of time. It outlives their charges. */
     public static final long UNFINISHED_CHECKS_BYTES = BYTES / 64;
 
+    /** For the pools that picks use. One of 20,000 seats takes 2 MiB. */
+    public static final long POOLS_BYTES = BYTES / 10;
+
     /** An append with the most tags and the most entries of metadata counts up to 200 MiB. */
     private static final long OVERDRAFT_BYTES = Math.max(BYTES / 4, Math.clamp(BYTES * 2 / 5, 11 << 20, 208 << 20));
 

@@ -52,6 +52,9 @@ public final class PeerServices {
 
     public static final int WITNESSED_BUNDLE = PeerNetwork.FIRST_NODE_SERVICE + 111;
 
+    /** In {@code pool.proto}. Since protocol 6. */
+    public static final int POOL_SURVEY = PeerNetwork.FIRST_NODE_SERVICE + 103;
+
     public static final int CONSUMER_CALL = PeerNetwork.FIRST_NODE_SERVICE + 80;
     public static final int RELAYED_CONSUMER_CALL = PeerNetwork.FIRST_NODE_SERVICE + 81;
 

@@ -36,7 +36,13 @@ public record Forwarded(
     public enum Kind {
         GROUP,
         RULE_CHANGE,
-        APPEND;
+        APPEND,
+        /** From entry format 6. */
+        POOL_CHANGE;
+
+        public boolean isChange() {
+            return this == RULE_CHANGE || this == POOL_CHANGE;
+        }
 
         public static Kind readFrom(ByteBuffer in) {
             return KINDS[in.get()];

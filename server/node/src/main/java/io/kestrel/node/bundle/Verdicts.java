@@ -43,7 +43,10 @@ public final class Verdicts {
     /** @param answers one for each member, or one refusal for them all */
     public void add(int request, List<AppendResult> answers) {
         lastRequest = request;
-        if (answers.size() == 1 && answers.getFirst() instanceof Committed done && !done.duplicate()) {
+        if (answers.size() == 1
+                && answers.getFirst() instanceof Committed done
+                && !done.duplicate()
+                && done.picked().isEmpty()) {
             withRoomFor(COMMITTED_BYTES)
                     .putInt(request)
                     .putLong(done.first().value())

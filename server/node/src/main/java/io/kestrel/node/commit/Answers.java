@@ -1,10 +1,14 @@
 package io.kestrel.node.commit;
 
 import io.kestrel.consensus.Consensus;
+import io.kestrel.index.api.IndexView;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.node.followup.LoggedFollowUps;
+import io.kestrel.node.pool.LoggedPicks;
+import io.kestrel.node.pool.PoolRows;
 import io.kestrel.node.state.AppliedLog;
+import io.kestrel.node.state.LocalState;
 import io.kestrel.node.work.AppendStages.Stage;
 import io.kestrel.node.work.Failures;
 import io.kestrel.node.work.FairPool;
@@ -15,7 +19,7 @@ import java.util.concurrent.Executor;
 /** Makes answers of verdicts that have come true, off the threads that sequence and apply. */
 final class Answers {
     private final Consensus consensus;
-    private final AppliedLog applied;
+    private final LocalState state;
     private final FairPool pool;
     private final Failures failures;
     private final TurnKeeper turns;
@@ -23,13 +27,13 @@ final class Answers {
 
     Answers(
             Consensus consensus,
-            AppliedLog applied,
+            LocalState state,
             FairPool pool,
             Failures failures,
             TurnKeeper turns,
             Executor executor) {
         this.consensus = consensus;
-        this.applied = applied;
+        this.state = state;
         this.pool = pool;
         this.failures = failures;
         this.turns = turns;
@@ -72,14 +76,25 @@ final class Answers {
         } else if (answers.stream().noneMatch(Duplicates::isDuplicate)) {
             turns.answer(pending, answers);
         } else if (pending.leaveBundle()) {
-            pool.submit(
-                            pending.caller,
-                            () -> new Duplicates(applied, new LoggedFollowUps(applied, one.epoch().followUps))
-                                    .compare(pending.group, answers))
-                    .whenComplete((compared, failure) -> {
-                        if (failure == null) turns.answer(pending, compared);
-                        else pending.giveUp(failures.explain(failure));
-                    });
+            pool.submit(pending.caller, () -> compareDuplicates(one)).whenComplete((compared, failure) -> {
+                if (failure == null) turns.answer(pending, compared);
+                else pending.giveUp(failures.explain(failure));
+            });
         }
+    }
+
+    private List<AppendResult> compareDuplicates(Round.Decided one) {
+        AppliedLog applied = state.applied();
+        PendingAppend pending = one.pending();
+        // Only a node that has no index just now has to read the batch in vain.
+        boolean logHasPicks = pending.group.pick() != null
+                || !(state.indexed().current() instanceof IndexView view)
+                || PoolRows.wereEverSet(view);
+        return new Duplicates(
+                        applied,
+                        new LoggedFollowUps(applied, one.epoch().followUps),
+                        new LoggedPicks(applied, logHasPicks),
+                        pending.caller.charge())
+                .compare(pending.group, one.verdict().answers());
     }
 }

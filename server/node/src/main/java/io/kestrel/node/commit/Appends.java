@@ -7,6 +7,7 @@ import io.kestrel.log.batch.ChainHash;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.model.AppendResult;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.PoolChange;
 import io.kestrel.model.Position;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.RuleSet;
@@ -26,6 +27,10 @@ import io.kestrel.node.followup.FollowUpTools;
 import io.kestrel.node.followup.LargerLeaderSearch;
 import io.kestrel.node.poll.CrossCheck;
 import io.kestrel.node.poll.IndexDisputes;
+import io.kestrel.node.pool.PoolLoader;
+import io.kestrel.node.pool.PoolMemory;
+import io.kestrel.node.pool.PoolSurveyService;
+import io.kestrel.node.pool.PoolWrite;
 import io.kestrel.node.read.ReadIndex;
 import io.kestrel.node.state.LocalState;
 import io.kestrel.node.state.Readiness;
@@ -82,8 +87,10 @@ public final class Appends implements AutoCloseable {
 
         this.turns = new TurnKeeper(tuning.mostHeldConflicts(), state, workers);
 
-        Answers answers =
-                new Answers(consensus, state.applied(), workers.reads(), workers.failures(), turns, workers.verdicts());
+        this.disputes = new IndexDisputes(consensus, network, state.audits(), workers.deadlines());
+        var poolMemory = new PoolMemory(HeapLimits.POOLS_BYTES);
+        var pools = new PoolLoader(consensus, network, state.indexed(), disputes, poolMemory, workers);
+        Answers answers = new Answers(consensus, state, workers.reads(), workers.failures(), turns, workers.verdicts());
         DelayHost delays = clock.forDelays();
         this.commitLoop = new CommitLoop(
                 tuning,
@@ -94,9 +101,9 @@ public final class Appends implements AutoCloseable {
                 delays,
                 answers,
                 this::resolveAgain,
+                signal -> new PickStep(pools, workers, this::takeUnresolved, signal),
                 workers.deadlines(),
                 workers.onFatal());
-        this.disputes = new IndexDisputes(consensus, network, state.audits(), workers.deadlines());
         this.crossCheck = new CrossCheck(consensus, network, state.indexed(), this::rulesAt, disputes, workers);
 
         var unfinished = new UnfinishedChecks(HeapLimits.UNFINISHED_CHECKS_BYTES, env::nanoTime);
@@ -140,6 +147,7 @@ public final class Appends implements AutoCloseable {
                 PeerServices.POLL_FINDINGS,
                 new PollService(state, isIndexDisputed, callers, memory, unfinished, workers));
         network.serve(PeerServices.WITNESS, new WitnessService(self, state, isIndexSound, memory, workers));
+        network.serve(PeerServices.POOL_SURVEY, new PoolSurveyService(state, isIndexDisputed, poolMemory, workers));
         new Intake(
                         tuning,
                         callers,
@@ -162,19 +170,31 @@ public final class Appends implements AutoCloseable {
 
     /** Gives the position after which the change holds. */
     public CompletableFuture<Position> changeRule(RuleChange change, Caller caller) {
-        return begin(new PendingAppend(change, caller, workers.env().nanoTime()))
-                .thenApply(answers -> switch (answers.getFirst()) {
-                    case AppendResult.Declined keyClosed -> keyClosed.position();
-                    case AppendResult.Refused refused ->
-                        throw new UnavailableException(refused.reason(), refused.retryAfter());
-                    case AppendResult.Unknown unknown ->
-                        throw new UnavailableException(
-                                "the rule may or may not change: " + unknown.reason(),
-                                Unavailable.leaderChanged().retryAfter());
-                    case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
-                    case AppendResult.Committed _, AppendResult.Conflict _ ->
-                        throw InvalidRequestException.malformed("key", "is in use; choose another");
-                });
+        return positionOfChange(
+                "rule", new PendingAppend(change, caller, workers.env().nanoTime()));
+    }
+
+    /** The same for a pool. It is encoded on this thread. */
+    public CompletableFuture<Position> changePool(PoolChange change, Caller caller) {
+        var write = new PoolWrite(change);
+        return HeapLimits.hasRoomFor(write.request().remaining())
+                ? positionOfChange(
+                        "pool", new PendingAppend(write, caller, workers.env().nanoTime()))
+                : CompletableFuture.failedFuture(HeapLimits.tooSmall());
+    }
+
+    private CompletableFuture<Position> positionOfChange(String subject, PendingAppend change) {
+        return begin(change).thenApply(answers -> switch (answers.getFirst()) {
+            case AppendResult.Declined keyClosed -> keyClosed.position();
+            case AppendResult.Refused refused -> throw new UnavailableException(refused.reason(), refused.retryAfter());
+            case AppendResult.Unknown unknown ->
+                throw new UnavailableException(
+                        "the " + subject + " may or may not change: " + unknown.reason(),
+                        Unavailable.leaderChanged().retryAfter());
+            case AppendResult.Invalid invalid -> throw new InvalidRequestException(invalid);
+            case AppendResult.Committed _, AppendResult.Conflict _ ->
+                throw InvalidRequestException.malformed("key", "is in use; choose another");
+        });
     }
 
     /** The number of rules, and what those that this node has applied as the leader have been doing. */
@@ -290,8 +310,7 @@ public final class Appends implements AutoCloseable {
         // A node feeds its children while it has no index, as in a rebuild. It needs none to pass their appends on
         // either.
         boolean needsNoIndex = pending.isRelayed() && !readiness.isReady() && readiness.hasSoundLog();
-        if (!needsNoIndex && gates.refusalOnAnyNode(pending.group) instanceof UnavailableException why)
-            pending.giveUp(why);
+        if (!needsNoIndex && gates.refusalOnAnyNode(pending) instanceof UnavailableException why) pending.giveUp(why);
         else front.take(pending);
     }
 

@@ -17,6 +17,7 @@ import io.kestrel.node.clock.LogClock;
 import io.kestrel.node.consumer.Dealer;
 import io.kestrel.node.delay.DelayHost;
 import io.kestrel.node.followup.DeclinedStep;
+import io.kestrel.node.pool.PoolWrite;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.AppendStages.Stage;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,7 @@ final class CommitLoop implements AutoCloseable {
 
     private final Consumer<PendingAppend> resolveAgain;
     private final Epochs epochs;
+    private final PickStep picks;
     private final BatchWriter draft;
     private final Proposer proposer;
     private final Runner loop;
@@ -100,6 +103,7 @@ final class CommitLoop implements AutoCloseable {
     private long dueNanos;
     private long eventlessDueNanos;
     private long draftMillis = NOT_FIXED;
+    private boolean isTurnOfPicks;
     /** Weak, since a follower has no use for its sequencer. */
     private WeakReference<@Nullable Epoch> sequenced = new WeakReference<>(null);
 
@@ -115,6 +119,7 @@ final class CommitLoop implements AutoCloseable {
             DelayHost delays,
             Answers answers,
             Consumer<PendingAppend> resolveAgain,
+            Function<Runnable, PickStep> picks,
             Deadlines deadlines,
             Consumer<Throwable> onFatal) {
         this.env = deadlines.env();
@@ -133,6 +138,7 @@ final class CommitLoop implements AutoCloseable {
         this.order = new OrderGate(env, inbox::putBack);
         this.proposer = new Proposer(env, consensus, onFatal);
         this.loop = env.newLoop("commit", this::step, onFatal);
+        this.picks = picks.apply(loop::signal);
         this.epochs = new Epochs(consensus, applied, answers, delays, deadlines, loop::wake);
         loop.start();
     }
@@ -210,7 +216,7 @@ final class CommitLoop implements AutoCloseable {
         while (inbox.peek() instanceof PendingAppend oldest && oldest.isAnswered()) inbox.take();
         boolean someAreHeld = order.refuseOverdue(env.nanoTime());
         Epoch epoch = epochs.current();
-        if (inbox.isEmpty() && (epoch == null || !epoch.hasWork()))
+        if (!picks.hasWorkIn(epoch) && inbox.isEmpty() && (epoch == null || !epoch.hasWork()))
             return someAreHeld ? STALLED_NANOS : Loop.UNTIL_SIGNALLED;
 
         if (epoch == null) return epochs.takesAppends() ? STALLED_NANOS : refuseOldest();
@@ -242,6 +248,7 @@ final class CommitLoop implements AutoCloseable {
             order.onNewEpoch();
             batchLimit = new BatchLimit();
         }
+        picks.beginRound();
         long tipBefore = sequencer.tip();
         draftMillis = NOT_FIXED;
         List<Round.Decided> provisional = new ArrayList<>();
@@ -253,22 +260,25 @@ final class CommitLoop implements AutoCloseable {
         while (bytes < (long) WEIGHT_A_BYTE * tuning.batchBytes()
                 && draft.sizeBytes() < mostDraftBytes
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
-                && takeUntilDue(sequencer) instanceof PendingAppend pending) {
+                && takeNext(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
-            if (pending.isAnswered() || order.holds(pending)) continue;
+            if (pending.isAnswered() || (!pending.isPickInTurn && order.holds(pending))) continue;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
             if (!(pending.state() instanceof AppendState.Agreed agreed && sequencer.canAdmit(agreed.findings()))) {
                 epoch.rules = sequencer.rules();
                 resolveAgain.accept(pending);
                 continue;
             }
+            if (pending.isPickOrAttempt() && !picks.letsThrough(pending, agreed.findings(), epoch, sequencer)) continue;
             Verdict verdict = judge(epoch, sequencer, pending, agreed.findings());
             if (verdict == null) continue;
-            pending.timeAs(Stage.BATCH);
-            order.onJudged(pending);
+            PendingAppend request = pending.request();
+            request.timeAs(Stage.BATCH);
+            order.onJudged(request);
             write(pending, verdict, epoch, sequencer);
+            if (pending.attempt instanceof PickAttempt attempt) verdict = attempt.forRequest(verdict);
             (verdict.restsOn() <= epoch.inFlight.committedThrough() ? certain : provisional)
-                    .add(new Round.Decided(pending, verdict, epoch));
+                    .add(new Round.Decided(request, verdict, epoch));
         }
         addDelayedWork(epoch, sequencer);
         epoch.rules = sequencer.rules();
@@ -280,6 +290,7 @@ final class CommitLoop implements AutoCloseable {
         if (!draft.isEmpty()) provisional.addAll(certain);
         else if (!certain.isEmpty()) answers.giveIfEpochLasts(certain);
         if (!provisional.isEmpty() || !draft.isEmpty()) propose(epoch, sequencer, provisional);
+        picks.endRound();
     }
 
     /** The clock's reading comes last, since both follow-ups and consumers may need it in their batch. */
@@ -302,7 +313,10 @@ final class CommitLoop implements AutoCloseable {
             pending.giveUp(Unavailable.notReady());
         } else if (pending.amountWatch != null && !epoch.followUps.declined.watches.isOpen(pending.amountWatch)) {
             pending.giveUp(Unavailable.leaderChanged());
-        } else if (pending.moveTo(new AppendState.Judged())) {
+        } else if (pending.poolWrite instanceof PoolWrite change
+                && !picks.prepareFor(change, epoch, sequencer, indexed)) {
+            pending.giveUp(Unavailable.notReady());
+        } else if (pending.moveToJudged()) {
             if (pending.group.hasExtras()) sequencer.stampWith(draftMillis(epoch));
             if (epoch.dealer() instanceof Dealer dealer && pending.group.hasReceipts())
                 return dealer.withReceipts(receipts -> sequencer.admit(findings, receipts));
@@ -356,6 +370,7 @@ final class CommitLoop implements AutoCloseable {
                         member,
                         ((Committed) verdict.answers().get(member)).last().value(),
                         draft);
+            if (pending.attempt instanceof PickAttempt attempt) attempt.addPartTo(draft);
         }
         if ((verdict.accepted() > 0 || verdict.closesKey()) && DeclinedStep.settlesOne(group))
             epoch.followUps.declined.onSettled(group, draft);
@@ -370,7 +385,9 @@ final class CommitLoop implements AutoCloseable {
                     : new ControlRecord.RuleRemoved(change.name());
             draft.add(record);
             sequencer.changeRules(record.applyTo(sequencer.rules()));
+            picks.onRuleChanged(change);
         }
+        if (pending.poolWrite instanceof PoolWrite change) picks.write(change, sequencer, draft);
     }
 
     private void propose(Epoch epoch, Sequencer sequencer, List<Round.Decided> decided) {
@@ -394,6 +411,13 @@ final class CommitLoop implements AutoCloseable {
         eventlessDueNanos = env.nanoTime() + MILLISECOND_NANOS;
     }
 
+    /** Picks that have waited take turns with new appends. */
+    private @Nullable PendingAppend takeNext(Sequencer sequencer) {
+        if (!picks.haveOneToServe()) return takeUntilDue(sequencer);
+        isTurnOfPicks = !isTurnOfPicks || inbox.isEmpty();
+        return isTurnOfPicks ? picks.nextToServe() : takeUntilDue(sequencer);
+    }
+
     private @Nullable PendingAppend takeUntilDue(Sequencer sequencer) {
         while (inbox.isEmpty()) {
             long leftNanos = dueNanos - env.nanoTime();
@@ -414,6 +438,7 @@ final class CommitLoop implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        picks.close();
         proposer.close();
     }
 }

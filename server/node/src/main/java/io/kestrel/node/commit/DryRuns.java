@@ -9,6 +9,7 @@ import io.kestrel.model.RuleSet;
 import io.kestrel.node.admission.Charge;
 import io.kestrel.node.api.DryRun;
 import io.kestrel.node.followup.LoggedFollowUps;
+import io.kestrel.node.pool.LoggedPicks;
 import io.kestrel.node.state.AppliedLog;
 import io.kestrel.node.state.IndexHistory;
 import io.kestrel.node.work.ChargedGrant;
@@ -61,7 +62,7 @@ public final class DryRuns {
                 rules,
                 verdict == null
                         ? null
-                        : new Duplicates(applied, new LoggedFollowUps(applied))
+                        : new Duplicates(applied, new LoggedFollowUps(applied), new LoggedPicks(applied, true), charge)
                                 .compare(append, List.of(verdict))
                                 .getFirst());
     }

@@ -50,9 +50,10 @@ final class Gates {
     /** Returns whether it may go on with its bundle. If not, it has been refused, or waits. */
     boolean admit(PendingAppend pending) {
         try {
-            if (!(refusalOf(pending.group) instanceof UnavailableException why))
+            if (!(refusalOf(pending) instanceof UnavailableException why))
                 return !ruleGuard.holds(pending, afterWaiting)
-                        && !turns.holds(pending, afterWaiting)
+                        // A pick has had its turn before its attempts.
+                        && (pending.attempt != null || !turns.holds(pending, afterWaiting))
                         && !largeAppends.holds(pending);
             pending.giveUp(why);
         } catch (RuntimeException failure) {
@@ -63,15 +64,18 @@ final class Gates {
 
     /** The part that a follower applies too. Null if there is none. */
     @Nullable
-    UnavailableException refusalOnAnyNode(FlatGroup group) {
+    UnavailableException refusalOnAnyNode(PendingAppend pending) {
         if (!state.readiness().isReady()) return state.readiness().refusal();
-        return DeclinedStep.settlesOne(group) && consensus.writableFormat() < EntryFormat.ELAPSED_TIME
+        if ((pending.group.pick() != null || pending.poolWrite != null)
+                && consensus.writableFormat() < EntryFormat.ELAPSED_TIME) return Unavailable.poolsNeedUpgrade();
+        return DeclinedStep.settlesOne(pending.group) && consensus.writableFormat() < EntryFormat.ELAPSED_TIME
                 ? Unavailable.settlingNeedsUpgrade()
                 : null;
     }
 
-    private @Nullable UnavailableException refusalOf(FlatGroup group) {
-        if (refusalOnAnyNode(group) instanceof UnavailableException why) return why;
+    private @Nullable UnavailableException refusalOf(PendingAppend pending) {
+        FlatGroup group = pending.group;
+        if (refusalOnAnyNode(pending) instanceof UnavailableException why) return why;
         if (!state.log().hasRoom()) return Unavailable.diskFull();
         if (group.tagCount() > HeapLimits.MOST_TAGS) return HeapLimits.tooManyTags();
         return epochs.keepOut(group) ? Unavailable.overloaded() : null;

@@ -15,6 +15,7 @@ import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Note;
 import io.kestrel.node.bundle.WitnessedBundle;
+import io.kestrel.node.pool.PoolWrite;
 import io.kestrel.node.work.Unavailable;
 import io.kestrel.node.work.Workers;
 import io.kestrel.protocol.AdminWire;
@@ -130,7 +131,7 @@ final class Intake {
             if (request.nanosLeft() <= waitedNanos) {
                 arrival.refuse(place, Unavailable.timedOut(), Charge.NONE);
             } else if (findingsCount
-                    && request.kind() != Forwarded.Kind.RULE_CHANGE
+                    && !request.kind().isChange()
                     && request.findings() instanceof Forwarded.Resolved found
                     && claims.claimOf(front, found, sent.notes().get(place)) instanceof AppendState.Claimed claim) {
                 unpackClaimed(arrival, place, request, claim, arrivedNanos, claimed);
@@ -195,15 +196,16 @@ final class Intake {
     private boolean unpackAlone(Arrival arrival, int place, Forwarded request, Caller caller, long arrivedNanos) {
         PendingAppend pending;
         try {
-            pending = request.kind() == Forwarded.Kind.RULE_CHANGE
-                    ? new PendingAppend(decodeRuleChange(request.body()), caller, arrivedNanos)
-                    : new PendingAppend(
-                            layOut(
-                                    request.body(),
-                                    request.kind() == Forwarded.Kind.APPEND,
-                                    bytes -> growTo(caller.charge(), bytes)),
+            LongConsumer growTo = bytes -> growTo(caller.charge(), bytes);
+            pending = switch (request.kind()) {
+                case RULE_CHANGE -> new PendingAppend(decodeRuleChange(request.body()), caller, arrivedNanos);
+                case POOL_CHANGE -> new PendingAppend(PoolWrite.decode(request.body(), growTo), caller, arrivedNanos);
+                case APPEND, GROUP ->
+                    new PendingAppend(
+                            layOut(request.body(), request.kind() == Forwarded.Kind.APPEND, growTo),
                             caller,
                             arrivedNanos);
+            };
         } catch (UnavailableException noRoom) {
             arrival.refuse(place, noRoom, caller.charge());
             return false;

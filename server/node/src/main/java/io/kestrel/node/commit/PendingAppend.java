@@ -12,6 +12,7 @@ import io.kestrel.node.admission.ReasonSize;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.node.followup.AmountWatches;
+import io.kestrel.node.pool.PoolWrite;
 import io.kestrel.node.work.AppendStages;
 import io.kestrel.node.work.ChargedGrant;
 import io.kestrel.node.work.Deadlines;
@@ -56,6 +57,15 @@ final class PendingAppend implements Deadlines.Watched {
     /** Made if, and only if, this request is the one that closes its key. */
     final @Nullable RuleChange ruleChange;
 
+    /** Likewise. */
+    final @Nullable PoolWrite poolWrite;
+
+    /** Not null if it stands in for a request with a pick. It never leaves the leader. */
+    final @Nullable PickAttempt attempt;
+
+    /** For the commit loop: whether it is a pick whose predecessors have been judged. */
+    boolean isPickInTurn;
+
     final int weightBytes;
 
     final CompletableFuture<List<AppendResult>> answer = new CompletableFuture<>();
@@ -81,20 +91,37 @@ final class PendingAppend implements Deadlines.Watched {
     private int place;
 
     PendingAppend(FlatGroup group, Caller caller, long nowNanos) {
-        this(group, null, caller, nowNanos);
+        this(group, null, null, null, caller, nowNanos);
+    }
+
+    PendingAppend(FlatGroup picked, PickAttempt attempt, Caller caller, long nowNanos) {
+        this(picked, null, null, attempt, caller, nowNanos);
+    }
+
+    PendingAppend(PoolWrite change, Caller caller, long nowNanos) {
+        this(FlatGroup.of(Group.abandoning(change.logKey())), null, change, null, caller, nowNanos);
     }
 
     /** A rule change closes a key of its own, so that no copy of it is applied again. */
     PendingAppend(RuleChange change, Caller caller, long nowNanos) {
-        this(FlatGroup.of(Group.abandoning(change.logKey())), change, caller, nowNanos);
+        this(FlatGroup.of(Group.abandoning(change.logKey())), change, null, null, caller, nowNanos);
     }
 
-    private PendingAppend(FlatGroup group, @Nullable RuleChange ruleChange, Caller caller, long nowNanos) {
+    private PendingAppend(
+            FlatGroup group,
+            @Nullable RuleChange ruleChange,
+            @Nullable PoolWrite poolWrite,
+            @Nullable PickAttempt attempt,
+            Caller caller,
+            long nowNanos) {
+        this.poolWrite = poolWrite;
+        this.attempt = attempt;
         this.ruleChange = ruleChange;
         this.group = group;
         this.caller = caller;
         this.weightBytes = estimateBytes(group)
                 + estimateBytes(ruleChange)
+                + (poolWrite == null ? 0 : poolWrite.request().remaining())
                 + caller.writer().length() * group.eventCount();
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft(nowNanos) / 8);
     }
@@ -119,7 +146,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** An append passes up the tree, and then between voters at most once, so it cannot go round in circles. */
     boolean mayBeSentOn() {
-        return source == null || source.isRelayed();
+        return attempt == null && (source == null || source.isRelayed());
     }
 
     /** For one that is about to wait for longer than its bundle will. Returns false if it had to be given up instead. */
@@ -146,6 +173,26 @@ final class PendingAppend implements Deadlines.Watched {
         return true;
     }
 
+    /** The same for the last step. An attempt at a pick takes its request along. */
+    boolean moveToJudged() {
+        return moveTo(new AppendState.Judged()) && (attempt == null || attempt.request.moveToJudged());
+    }
+
+    boolean isPickOrAttempt() {
+        return attempt != null || group.pick() != null;
+    }
+
+    /** The one that gets its verdict. */
+    PendingAppend request() {
+        return attempt == null ? this : attempt.request;
+    }
+
+    /** For a pick that has reached the serial step, and must wait. It gives up the room that its attempts will need. */
+    void stepAside() {
+        isPickInTurn = true;
+        leavePipeline();
+    }
+
     /** For the {@link Resolver}, whose attempts go on from one another. It must have left its bundle. */
     Findings findingsAlone() {
         if (findingsAlone == null)
@@ -159,7 +206,7 @@ final class PendingAppend implements Deadlines.Watched {
     }
 
     boolean isSmall() {
-        return weightBytes <= MOST_SMALL_BYTES;
+        return weightBytes <= MOST_SMALL_BYTES && poolWrite == null;
     }
 
     /**

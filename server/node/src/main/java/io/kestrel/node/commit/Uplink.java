@@ -12,6 +12,7 @@ import io.kestrel.node.bundle.Bundle;
 import io.kestrel.node.bundle.Forwarded;
 import io.kestrel.node.bundle.Note;
 import io.kestrel.node.bundle.WitnessedBundle;
+import io.kestrel.node.pool.PoolWrite;
 import io.kestrel.node.previous.PreviousPeers;
 import io.kestrel.node.state.IndexedLog;
 import io.kestrel.node.work.AppendStages.Stage;
@@ -146,7 +147,7 @@ final class Uplink implements Destination {
         while (bytes < BUNDLE_BYTES
                 && appends.size() < Bundle.MOST_REQUESTS
                 && from.peek() instanceof PendingAppend next) {
-            if (bytes > 0 && next.group.length() > BUNDLE_BYTES) break;
+            if (bytes > 0 && (next.group.length() > BUNDLE_BYTES || next.poolWrite != null)) break;
             var resolved = from.remove().state() instanceof AppendState.Resolved found ? found : null;
             if (!next.moveTo(new AppendState.Shipped())) continue;
             next.timeAs(Stage.UPSTREAM);
@@ -174,6 +175,8 @@ final class Uplink implements Destination {
             ByteBuffer body = ByteBuffer.wrap(RuleWire.toWire(change).toByteArray());
             return new Forwarded(client, nanosLeft, Forwarded.Kind.RULE_CHANGE, body, null);
         }
+        if (pending.poolWrite instanceof PoolWrite change)
+            return new Forwarded(client, nanosLeft, Forwarded.Kind.POOL_CHANGE, change.request(), null);
         FlatGroup group = pending.group;
         return new Forwarded(
                 client,

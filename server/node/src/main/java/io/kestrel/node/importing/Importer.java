@@ -383,10 +383,13 @@ public final class Importer implements AutoCloseable {
             throw malformed("key", "begins a new append, but " + describeUnfinishedAppend(position - 1));
         append.add(next);
         SourceEvent first = append.getFirst().event();
+        EncodedEvent encoded = next.event().encoded();
         if (position > held
-                && next.event().encoded().followUp() != null
+                && (encoded.followUp() != null || encoded.hasPicked())
                 && (first.key() == null || append.size() < first.appendSize()))
-            throw malformed("followUp", "belongs on the last event of an append that has a key");
+            throw malformed(
+                    encoded.hasPicked() ? "picked" : "followUp",
+                    "belongs on the last event of an append that has a key");
         appendBytes += next.event().limitBytes();
         if (appendBytes > Limits.APPEND_BYTES)
             throw tooLarge("appendSize", "an append may hold " + Limits.APPEND_BYTES + " bytes; leave its key out");

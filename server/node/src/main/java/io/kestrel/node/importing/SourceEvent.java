@@ -9,6 +9,8 @@ import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Picked;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.StoredEvent;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,21 @@ public record SourceEvent(
     }
 
     /** For the last event of an append. */
+    public SourceEvent withPicked(Picked picked) {
+        PoolLimits.validate(picked);
+        return new SourceEvent(
+                position,
+                timestampMillis,
+                key,
+                appendSize,
+                limitBytes,
+                encoded.withPicked(picked),
+                recordsBefore,
+                next,
+                joined);
+    }
+
+    /** Likewise. */
     public SourceEvent followedBy(FollowUp followUp) {
         Limits.validate(followUp);
         int bytes =

@@ -38,6 +38,14 @@ public final class Unavailable {
                 "retrying or dismissing a follow-up needs every voter to be upgraded first", Duration.ofSeconds(1));
     }
 
+    public static UnavailableException poolsNeedUpgrade() {
+        return new UnavailableException("pools and picks need every voter to be upgraded first", Duration.ofSeconds(1));
+    }
+
+    public static UnavailableException noSecondIndex() {
+        return new UnavailableException("no other voter could check the leader's index just now", SOON);
+    }
+
     public static UnavailableException timedOut() {
         return new UnavailableException("the deadline passed", SOON);
     }

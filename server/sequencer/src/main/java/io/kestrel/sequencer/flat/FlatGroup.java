@@ -77,7 +77,18 @@ public final class FlatGroup {
     /** Its queries in the model, by their places. A request is charged for one copy of those. Null if they are few. */
     final @Nullable Map<Integer, Query> decodedQueries;
 
-    FlatGroup(byte[] bytes, int offset, int length, boolean lone, int[] layout, int members, long[] amounts) {
+    private final @Nullable FlatPick pick;
+
+    FlatGroup(
+            byte[] bytes,
+            int offset,
+            int length,
+            boolean lone,
+            int[] layout,
+            int members,
+            long[] amounts,
+            @Nullable FlatPick pick) {
+        this.pick = pick;
         this.amounts = amounts;
         this.bytes = bytes;
         this.offset = offset;
@@ -139,6 +150,11 @@ public final class FlatGroup {
 
     public boolean isLone() {
         return lone;
+    }
+
+    /** Null for nearly all. */
+    public @Nullable FlatPick pick() {
+        return pick;
     }
 
     /** About how many fields it has, at any depth. */

@@ -9,10 +9,14 @@ import io.kestrel.model.ConsumerLimits;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Pick;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.Receipt;
 import io.kestrel.protocol.Wire;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class FlatReader {
     /** Below this, no limit on bytes can be broken. */
     private static final int MOST_PLAIN_BYTES = Limits.METADATA_BYTES;
+    /** Below this, a pick breaks no limit by repeating its events, however long the tags. */
+    private static final int MOST_PLAIN_PICKED_NAMES = 2048;
     /** A group keeps the array that it came in only if so little else is there, since nobody is charged for the rest. */
     private static final int MOST_FOREIGN_BYTES = 2048;
 
@@ -52,6 +58,9 @@ final class FlatReader {
     private long[] amounts = NO_AMOUNTS;
     private int amountCount;
 
+    private FlatPick.@Nullable Repeated repeated;
+    private @Nullable FlatPick pick;
+
     private int queryItems;
     private int queryNames;
     private int events;
@@ -75,7 +84,7 @@ final class FlatReader {
             int firstMember = size;
             int members = 0;
             for (; lone ? members == 0 : has(Wire.Group.MEMBERS_FIELD_NUMBER); members++) member(lone ? end : enter());
-            require(at == end && members > 0);
+            require(at == end && members > 0 && (repeated == null || (pick != null && members == 1)));
 
             int places = take(members);
             for (int member = 0, place = firstMember; member < members; place = layout[place + FlatGroup.END])
@@ -88,7 +97,7 @@ final class FlatReader {
                     && (long) (queryNames + queryItems) * eventNames <= Limits.LIMIT_COMPARISONS;
             require(isPlain || !onlyIfPlain);
 
-            var group = new FlatGroup(bytes, offset, end - offset, lone, layout, members, amounts);
+            var group = new FlatGroup(bytes, offset, end - offset, lone, layout, members, amounts, pick);
             for (int member = 0; member < members; member++) finish(group, member);
             return !onlyIfPlain || (isPlain && hasDistinctKeys(group)) ? group : null;
         } catch (Unusual _) {
@@ -101,7 +110,7 @@ final class FlatReader {
         int eventsAt = at;
         int eventsBefore = events;
         int amountsBefore = amountCount;
-        while (has(Wire.Append.EVENTS_FIELD_NUMBER)) event();
+        while (has(Wire.Append.EVENTS_FIELD_NUMBER)) event(true);
         layout[member + FlatGroup.EVENTS_AT] = eventsAt;
         layout[member + FlatGroup.EVENTS_LENGTH] = at - eventsAt;
         layout[member + FlatGroup.EVENT_COUNT] = events - eventsBefore;
@@ -122,6 +131,7 @@ final class FlatReader {
         if (deadline(member)) flags |= FlatGroup.HAS_EXTRAS;
         if (followUp(member)) flags |= FlatGroup.HAS_EXTRAS;
         if (receipt()) flags |= FlatGroup.HAS_EXTRAS | FlatGroup.HAS_RECEIPT;
+        if (has(Wire.Append.PICK_FIELD_NUMBER)) pick();
         if (amountCount > amountsBefore) flags |= FlatGroup.HAS_EXTRAS;
         layout[member + FlatGroup.FLAGS] = flags;
         layout[member + FlatGroup.END] = size;
@@ -151,6 +161,43 @@ final class FlatReader {
         return true;
     }
 
+    private void pick() {
+        int outerEnd = enter();
+        List<String> pools = new ArrayList<>(1);
+        while (pools.size() <= PoolLimits.POOLS_PER_PICK && has(Wire.Pick.POOLS_FIELD_NUMBER)) {
+            int length = length();
+            pools.add(new String(bytes, at, length, StandardCharsets.UTF_8));
+            at += length;
+        }
+        var wanted = new Pick(pools, Math.clamp(number(Wire.Pick.COUNT_FIELD_NUMBER), 0, Integer.MAX_VALUE));
+        leave(outerEnd);
+        try {
+            PoolLimits.validate(wanted);
+        } catch (InvalidRequestException _) {
+            throw new Unusual();
+        }
+        if (repeated == null || repeated.places.isEmpty()) throw new Unusual();
+
+        pick = new FlatPick(wanted, repeated);
+        isPlain &= pick.addedNames() <= MOST_PLAIN_PICKED_NAMES
+                && (long) repeated.bytes * wanted.count() <= MOST_PLAIN_BYTES
+                && eventNames <= MOST_PLAIN_PICKED_NAMES;
+        if (isPlain) eventNames += (int) pick.addedNames();
+    }
+
+    private void perPicked(int event, int length, boolean isOwn) {
+        require(varint() == 1 && layout[event + 1] < Limits.TAGS_PER_EVENT);
+        if (repeated == null) repeated = new FlatPick.Repeated();
+        repeated.events++;
+        repeated.names += 1 + layout[event + 1];
+        repeated.bytes += length;
+        if (!isOwn) return;
+        int type = event + FlatGroup.ITEM_HEAD;
+        repeated.places.set(event);
+        repeated.types.merge(
+                new String(bytes, layout[type], layout[type + 1], StandardCharsets.UTF_8), 1, Integer::sum);
+    }
+
     private String receiptPart(int field) {
         require(has(field));
         int name = take(NAME);
@@ -170,7 +217,7 @@ final class FlatReader {
         long[] amountsOfMembers = amounts;
         amounts = NO_AMOUNTS;
 
-        while (has(Wire.FollowUp.EVENTS_FIELD_NUMBER)) event();
+        while (has(Wire.FollowUp.EVENTS_FIELD_NUMBER)) event(false);
         require(size > first);
         isPlain &= size - first <= NAME * FollowUp.MOST_TAGS;
         query(Wire.FollowUp.UNLESS_FIELD_NUMBER);
@@ -183,8 +230,10 @@ final class FlatReader {
         return true;
     }
 
-    private void event() {
+    /** @param isOwn false for a follow-up's */
+    private void event(boolean isOwn) {
         int outerEnd = enter();
+        int eventBytes = end - at;
         int event = take(FlatGroup.ITEM_HEAD);
         int types = names(Wire.Event.TYPE_FIELD_NUMBER);
         int tags = names(Wire.Event.TAGS_FIELD_NUMBER);
@@ -199,9 +248,14 @@ final class FlatReader {
             require(length > 0 && length <= Limits.DATA_BYTES);
             at += length;
         }
-        if (has(Wire.Event.ID_FIELD_NUMBER)) id();
+        boolean hasId = has(Wire.Event.ID_FIELD_NUMBER);
+        if (hasId) id();
         metadata();
         while (has(Wire.Event.AMOUNTS_FIELD_NUMBER)) amount(event + FlatGroup.ITEM_HEAD + NAME);
+        if (skips(Wire.Event.PER_PICKED_FIELD_NUMBER << 3 | VARINT)) {
+            isPlain &= !hasId;
+            perPicked(event, eventBytes, isOwn);
+        }
         leave(outerEnd);
     }
 

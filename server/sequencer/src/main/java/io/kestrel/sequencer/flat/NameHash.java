@@ -21,7 +21,7 @@ public final class NameHash {
         return of(utf8, 0, utf8.length);
     }
 
-    static int of(byte[] bytes, int offset, int length) {
+    public static int of(byte[] bytes, int offset, int length) {
         long hash = SEED + length * MULTIPLIER;
         int end = offset + length;
         long last = 0;

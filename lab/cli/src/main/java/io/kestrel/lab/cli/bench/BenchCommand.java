@@ -23,6 +23,7 @@ import io.kestrel.lab.bench.spread.Protocol;
 import io.kestrel.lab.bench.spread.SpreadScenario;
 import io.kestrel.lab.bench.storm.BuyingStrategy;
 import io.kestrel.lab.bench.storm.MovingStormScenario;
+import io.kestrel.lab.bench.storm.PickStormScenario;
 import io.kestrel.lab.bench.storm.StormScenario;
 import io.kestrel.lab.bench.views.ViewsScenario;
 import java.nio.file.Path;
@@ -129,7 +130,12 @@ public final class BenchCommand {
                             description = "So many uses come back each second, for 6 s.")
                     int returns,
             @Option(names = "--stock", description = "As --rules, with one stock of amounts in place of the code.")
-                    boolean stock) {
+                    boolean stock,
+            @Option(names = "--pick", description = "Each buyer picks the best 1 to 6 seats together, of 20,000.")
+                    boolean pick) {
+        if (pick && (stock || returns > 0))
+            throw CommandFailure.invalid("Choose one of --pick, --stock and --returns.");
+        if (pick) return runner.run(new PickStormScenario());
         if (returns < 0) throw CommandFailure.invalid("--returns must be 0 or more.");
         if (stock && returns > 0) throw CommandFailure.invalid("Choose one of --stock and --returns.");
         if (stock) return runner.run(new StormScenario(BuyingStrategy.STOCK, 0));

@@ -59,6 +59,24 @@ record Plan(
                 Arrays.stream(Faults.Kind.values()).filter(_ -> dice.oneIn(3)).toList());
     }
 
+    Plan withoutThePreviousRelease() {
+        return new Plan(
+                voters,
+                hasReplica,
+                0,
+                mixesUpNotes,
+                tuning,
+                accountBytes,
+                hiccupOdds,
+                preemptionOdds,
+                coldOdds,
+                seats,
+                errands,
+                lengthNanos,
+                rarerErrands,
+                faults);
+    }
+
     /** A short run that has only this fault. */
     Plan focusedOn(Faults.Kind fault) {
         return new Plan(

@@ -106,7 +106,7 @@ public final class Simulation {
         if (settles()) {
             world.time.runFor((Faults.LONGEST_MILLIS + Shoppers.LONGEST_DELAY_MILLIS) * Timeline.MILLISECOND);
             await(Promise.HEALS_BY_ITSELF, cluster::isReady, () -> "some node is not ready");
-            await(Promise.FOLLOW_UPS_END, this::noFollowUpIsPending, () -> "follow-ups are still pending");
+            await(Promise.FOLLOW_UPS_END, () -> noFollowUpIsPending(cluster), () -> "follow-ups are still pending");
             shoppers.visitEveryNode();
             settles();
             await(
@@ -136,7 +136,7 @@ public final class Simulation {
                                 .toList());
     }
 
-    private boolean noFollowUpIsPending() {
+    static boolean noFollowUpIsPending(Cluster cluster) {
         return cluster.nodes().stream()
                 .allMatch(node -> node.state.indexed().current() instanceof IndexView view
                         && view.end().chain().equals(cluster.head())

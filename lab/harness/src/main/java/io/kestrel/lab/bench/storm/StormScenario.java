@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 public final class StormScenario implements Scenario {
     private static final double BYSTANDER_RATE = 20_000;
     private static final Duration CALM = Duration.ofSeconds(5);
-    private static final Duration TIMEOUT = Duration.ofSeconds(40);
+    static final Duration TIMEOUT = Duration.ofSeconds(40);
 
     private final BuyingStrategy strategy;
     private final int returnsPerSecond;

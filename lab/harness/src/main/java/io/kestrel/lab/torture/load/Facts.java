@@ -145,6 +145,8 @@ public final class Facts {
                         late.timestamp().toEpochMilli());
             case AppendResult.StaleReceipt _ -> Answer.Ground.STALE_RECEIPT;
             case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
+            case AppendResult.NoneFits _, AppendResult.UnusablePool _ ->
+                throw new IllegalStateException("an append with no pick was declined as one: " + declined);
         };
     }
 
