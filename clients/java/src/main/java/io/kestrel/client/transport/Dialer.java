@@ -1,15 +1,14 @@
 package io.kestrel.client.transport;
 
 import io.kestrel.model.HostAddress;
+import io.kestrel.protocol.loop.ReadBuffers;
+import io.kestrel.protocol.loop.SpareBuffer;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
@@ -39,22 +38,8 @@ public final class Dialer {
     /** Time for three SYNs. Until an attempt ends, the name is not looked up again. */
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
-    private static final class ReadBuffers extends DefaultMaxMessagesRecvByteBufAllocator {
-        @Override
-        public ExtendedHandle newHandle() {
-            return new MaxMessageHandle() {
-                @Override
-                public ByteBuf allocate(ByteBufAllocator pool) {
-                    return SpareBuffer.FOR_READING.take(pool, guess());
-                }
-
-                @Override
-                public int guess() {
-                    return SpareBuffer.BYTES;
-                }
-            };
-        }
-    }
+    private static final int READ_BYTES = 128 << 10;
+    private static final SpareBuffer SPARE = new SpareBuffer(READ_BYTES);
 
     final EventLoop loop;
     private final Class<? extends Channel> socketType;
@@ -154,7 +139,7 @@ public final class Dialer {
                 .channel(socketType)
                 .disableResolver()
                 .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers(SPARE, READ_BYTES))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 // Our end may be given the port of a node on this machine that is down, and must not keep it out.

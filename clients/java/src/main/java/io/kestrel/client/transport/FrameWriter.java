@@ -1,11 +1,10 @@
 package io.kestrel.client.transport;
 
+import io.kestrel.protocol.loop.BareSocket;
+import io.kestrel.protocol.loop.SpareBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
@@ -15,24 +14,22 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2FrameWriter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** The frames that a client sends. Each is flushed at once, and a failed write ends the connection. */
 final class FrameWriter {
     /** Every peer takes frames of this size. */
     private static final int FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
+    private static final SpareBuffer SPARE = new SpareBuffer(128 << 10);
+
     private final ChannelHandlerContext socket;
     private final Http2FrameWriter frames = new DefaultHttp2FrameWriter();
 
-    /** Null unless it is a native socket with nothing, such as TLS, between it and us. */
-    private final @Nullable Socket bare;
+    private final BareSocket bare;
 
     FrameWriter(ChannelHandlerContext socket) {
         this.socket = socket;
-        boolean first = socket.equals(socket.pipeline().firstContext());
-        this.bare = first && socket.channel() instanceof UnixChannel unix && unix.fd() instanceof Socket fd ? fd : null;
+        this.bare = new BareSocket(socket.channel());
     }
 
     boolean hasRoom() {
@@ -59,8 +56,8 @@ final class FrameWriter {
 
     /** The next {@code bytes} of the message, in one buffer and so in one system call. */
     void data(int stream, Outgoing message, int bytes) {
-        ByteBuf out = SpareBuffer.FOR_WRITING.take(
-                socket.alloc(), bytes + (bytes / FRAME_BYTES + 1) * Http2CodecUtil.FRAME_HEADER_LENGTH);
+        ByteBuf out =
+                SPARE.take(socket.alloc(), bytes + (bytes / FRAME_BYTES + 1) * Http2CodecUtil.FRAME_HEADER_LENGTH);
         for (int left = bytes; left > 0; left -= FRAME_BYTES) {
             int length = Math.min(left, FRAME_BYTES);
             boolean ends = message.isLast && length == message.remaining();
@@ -69,22 +66,8 @@ final class FrameWriter {
                     .writeInt(stream);
             message.moveTo(out, length);
         }
-        sendAtOnce(out);
-        if (out.isReadable()) socket.writeAndFlush(out, socket.voidPromise());
-        else out.release();
-    }
-
-    /** Gives the kernel what it will take, if nothing is queued ahead. That spares the usual message Netty's queue. */
-    private void sendAtOnce(ByteBuf out) {
-        if (bare == null || !out.hasMemoryAddress()) return;
-        // There is no queue once the channel has closed, when its descriptor may be another's.
-        ChannelOutboundBuffer queue = socket.channel().unsafe().outboundBuffer();
-        if (queue == null || !queue.isEmpty()) return;
-        try {
-            out.skipBytes(bare.sendAddress(out.memoryAddress(), out.readerIndex(), out.writerIndex()));
-        } catch (IOException broken) {
-            // Netty's own write fails in turn, and ends the connection.
-        }
+        if (bare.trySend(out)) out.release();
+        else socket.writeAndFlush(out, socket.voidPromise());
     }
 
     void windowUpdate(int stream, int bytes) {

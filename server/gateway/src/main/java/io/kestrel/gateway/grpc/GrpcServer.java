@@ -18,6 +18,8 @@ import io.kestrel.node.admission.MemoryAccount;
 import io.kestrel.node.api.Administration;
 import io.kestrel.node.api.HeapLimits;
 import io.kestrel.protocol.CallErrors;
+import io.kestrel.protocol.loop.ReadBuffers;
+import io.kestrel.protocol.loop.SpareBuffer;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
@@ -41,6 +43,9 @@ public final class GrpcServer implements AutoCloseable {
 
     /** With less, a few small reads would shrink the buffer, and the next append would take several system calls. */
     private static final int LEAST_READ_BYTES = 2 << 10;
+
+    /** Not for TLS, which would keep it for half a record where no account sees that. */
+    private static final SpareBuffer SPARE = new SpareBuffer(8 << 10);
 
     private static final long LAST_WRITES_MILLIS = 100;
 
@@ -96,9 +101,12 @@ public final class GrpcServer implements AutoCloseable {
 
     private void initChannel(Channel channel, @Nullable ServerTls tls) {
         // A frame that is not yet whole keeps the entire buffer that it came in, and each connection may have one.
+        int mostReadBytes = HeapLimits.PAGE_BYTES / 32;
         channel.config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
-                        LEAST_READ_BYTES, LEAST_READ_BYTES, HeapLimits.PAGE_BYTES / 32));
+                .setRecvByteBufAllocator(
+                        tls == null
+                                ? new ReadBuffers(SPARE, mostReadBytes)
+                                : new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, LEAST_READ_BYTES, mostReadBytes));
         Client client = admission.newClient();
         client.speaksHttp2();
         if (tls != null) client.secure(channel, tls.grpc());

@@ -2,6 +2,7 @@ package io.kestrel.gateway.grpc;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 
+import io.kestrel.protocol.loop.BareSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,12 +25,12 @@ final class Http2Writer {
     /** Every peer takes frames of this size. */
     private static final int FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
-    private static final int FIRST_BUFFER_BYTES = 1 << 10;
     private static final int FULL_BUFFER_BYTES = 64 << 10;
     /** Messages stop well before this. Only a client that sends and never reads gets here, and it is then not read either. */
     private static final int MOST_UNWRITTEN_BYTES = 3 * FULL_BUFFER_BYTES;
 
     private final Channel channel;
+    private final BareSocket bare;
     private final Runnable onFlushed;
     private final Http2HeadersEncoder hpack = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.NEVER_SENSITIVE, true);
     private final Runnable flush = this::flush;
@@ -39,6 +40,7 @@ final class Http2Writer {
 
     Http2Writer(Channel channel, Runnable onFlushed) {
         this.channel = channel;
+        this.bare = new BareSocket(channel);
         this.onFlushed = onFlushed;
     }
 
@@ -118,7 +120,8 @@ final class Http2Writer {
         out = null;
         if (full == null) return;
         hasWritten = true;
-        channel.writeAndFlush(hasBacklog() ? trimmed(full) : full, channel.voidPromise());
+        if (bare.trySend(full)) FrameBuffers.giveBack(full);
+        else channel.writeAndFlush(hasBacklog() ? trimmed(full) : full, channel.voidPromise());
         if (isClogged()) channel.config().setAutoRead(false);
         onFlushed.run();
     }
@@ -165,7 +168,7 @@ final class Http2Writer {
     private ByteBuf frame(byte type, int flags, int stream, int length) {
         if (out != null && out.readableBytes() + FRAME_HEADER_LENGTH + length > FULL_BUFFER_BYTES) flush();
         if (out == null) {
-            out = channel.alloc().ioBuffer(length < FIRST_BUFFER_BYTES / 2 ? FIRST_BUFFER_BYTES : 4 * length);
+            out = FrameBuffers.take(channel.alloc(), length);
             flushAfterPass();
         }
         return out.writeInt(length << 8 | type).writeByte(flags).writeInt(stream);

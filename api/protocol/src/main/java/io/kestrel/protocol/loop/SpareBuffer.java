@@ -1,4 +1,4 @@
-package io.kestrel.client.transport;
+package io.kestrel.protocol.loop;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -6,27 +6,31 @@ import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 
 /**
- * The one buffer that all sockets of a loop read into, and the one that they write from. Nearly every message is done with it
+ * One buffer for each loop, which all its sockets read into, or write from. Nearly every message is done with it
  * before the next begins, so it stays in the processor's cache, and costs no trip to the pool.
  */
-final class SpareBuffer extends FastThreadLocal<ByteBuf> {
-    static final int BYTES = 128 << 10;
-    static final SpareBuffer FOR_READING = new SpareBuffer();
-    static final SpareBuffer FOR_WRITING = new SpareBuffer();
+public final class SpareBuffer extends FastThreadLocal<ByteBuf> {
+    private final int spareBytes;
 
-    private SpareBuffer() {}
+    public SpareBuffer(int bytes) {
+        this.spareBytes = bytes;
+    }
+
+    int bytes() {
+        return spareBytes;
+    }
 
     /** An empty buffer, to be released like any other. */
-    ByteBuf take(ByteBufAllocator pool, int bytes) {
-        if (bytes > BYTES || !FastThreadLocalThread.currentThreadWillCleanupFastThreadLocals())
+    public ByteBuf take(ByteBufAllocator pool, int bytes) {
+        if (bytes > spareBytes || !FastThreadLocalThread.currentThreadWillCleanupFastThreadLocals())
             return pool.ioBuffer(bytes);
         ByteBuf spare = getIfExists();
         if (spare == null || spare.refCnt() > 1) {
             // A socket that is full, or has half a frame, still holds it. Those who queue behind must not hold as much
             // each.
-            if (spare != null && bytes < BYTES) return pool.ioBuffer(bytes);
+            if (spare != null && bytes < spareBytes) return pool.ioBuffer(bytes);
             remove();
-            spare = pool.ioBuffer(BYTES);
+            spare = pool.ioBuffer(spareBytes);
             set(spare);
         }
         return spare.clear().retain();
