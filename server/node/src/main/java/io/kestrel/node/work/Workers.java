@@ -40,13 +40,21 @@ public record Workers(
                 env.newFairPool("read", threads, 1, failures),
                 env.newFairPool("resolve", threads, APPENDS_PER_TURN, failures),
                 new ColdLookUps(threads, deadlines, onFatal),
-                env.newExecutor("check", Math.max(2, threads / 2)),
+                env.newExecutor("check", checkers(threads)),
                 env.newExecutor("answers", Math.max(1, threads / 4)),
                 env.newExecutor("verdicts", 1),
                 deadlines,
                 new AppendStages(env::nanoTime),
                 failures,
                 onFatal);
+    }
+
+    /**
+     * Every append passes through these on the leader, where they do a quarter of the work. On busy cores each waits half as long as
+     * it runs, so a quarter of the cores is too few. See journal/separate-machines-on-sale.md.
+     */
+    private static int checkers(int threads) {
+        return Math.clamp(2L * (threads - 1), 2, 8);
     }
 
     /** The fronts' windows bound its queue. A task that throws has a bug, and stops the node. */
