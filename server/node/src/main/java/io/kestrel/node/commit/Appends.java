@@ -300,7 +300,7 @@ public final class Appends implements AutoCloseable {
     }
 
     private CompletableFuture<List<AppendResult>> begin(PendingAppend pending) {
-        pending.timeBy(workers.stages());
+        pending.timeBy(workers.stages(), workers.env().nanoTime());
         workers.deadlines().watch(pending);
         takeUnresolved(pending);
         return pending.answer;

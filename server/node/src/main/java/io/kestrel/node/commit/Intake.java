@@ -164,7 +164,7 @@ final class Intake {
         }
         Charge shared = arrival.sharedChargeOf(request.client() & ~Caller.CONNECTION_MASK);
         var pending = new PendingAppend(group, callerOf(request, shared, arrivedNanos), arrivedNanos);
-        pending.timeBy(workers.stages());
+        pending.timeBy(workers.stages(), arrivedNanos);
         pending.moveTo(claim);
         arrival.add(place, pending, true);
         if (pending.isSmall()) claimed.add(pending);
@@ -213,7 +213,7 @@ final class Intake {
             arrival.refuse(place, Unavailable.garbled(), caller.charge());
             return false;
         }
-        pending.timeBy(workers.stages());
+        pending.timeBy(workers.stages(), arrivedNanos);
         arrival.add(place, pending, false);
         takeUnresolved.accept(pending);
         return true;

@@ -126,8 +126,8 @@ final class PendingAppend implements Deadlines.Watched {
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft(nowNanos) / 8);
     }
 
-    void timeBy(AppendStages stages) {
-        trace = stages.follow();
+    void timeBy(AppendStages stages, long arrivedNanos) {
+        trace = stages.follow(arrivedNanos);
     }
 
     /** Only for the figures. Nothing is decided by it. */

@@ -43,10 +43,10 @@ public final class AppendStages {
         for (Stage stage : Stage.values()) timers.put(stage, new SampledTimer(nanos));
     }
 
-    /** Null for most appends of a busy node. Otherwise it is being resolved. */
-    public @Nullable Trace follow() {
+    /** Null for most appends of a busy node. Otherwise it is being resolved, since it arrived. */
+    public @Nullable Trace follow(long arrivedNanos) {
         int weight = sample.pickOne();
-        return weight == 0 ? null : new Trace(weight);
+        return weight == 0 ? null : new Trace(weight, arrivedNanos);
     }
 
     /** For an append that is about to be followed, or not. It is sampled apart. */
@@ -69,11 +69,13 @@ public final class AppendStages {
     public final class Trace {
         private final int weight;
         private @Nullable Stage stage = Stage.RESOLVE;
-        private final long beganNanos = nanos.getAsLong();
-        private long sinceNanos = beganNanos;
+        private final long beganNanos;
+        private long sinceNanos;
 
-        private Trace(int weight) {
+        private Trace(int weight, long beganNanos) {
             this.weight = weight;
+            this.beganNanos = beganNanos;
+            this.sinceNanos = beganNanos;
         }
 
         public void enter(Stage next) {

@@ -14,8 +14,10 @@ class AppendStagesTest {
 
     @Test
     void theStagesOfAnAppendAddUpToItsWaitAndNothingCountsAfterItsAnswer() {
-        Trace append = Objects.requireNonNull(stages.follow());
-        passMicros(100);
+        long arrivedNanos = nanos.get();
+        passMicros(60);
+        Trace append = Objects.requireNonNull(stages.follow(arrivedNanos));
+        passMicros(40);
         append.enter(Stage.QUEUE);
         passMicros(20);
         append.enter(Stage.RESOLVE);
@@ -35,7 +37,7 @@ class AppendStagesTest {
         int appends = 1_000_000;
         int followed = 0;
         for (int i = 0; i < appends; i++) {
-            Trace append = stages.follow();
+            Trace append = stages.follow(nanos.get());
             passMicros(10);
             if (append == null) continue;
             followed++;
