@@ -83,6 +83,29 @@ class ShortcutTest {
     }
 
     @Test
+    void aThreadThatIsBehindPutsRoundsOffButNotForEver() {
+        var offers = new AtomicInteger();
+        var timesAsked = new AtomicInteger();
+        read(new Subscription.Shortcut() {
+            @Override
+            public boolean offer(Delivery delivery) {
+                offers.incrementAndGet();
+                return send(delivery);
+            }
+
+            @Override
+            public boolean awaitsItsThread() {
+                return timesAsked.incrementAndGet() > 0;
+            }
+        });
+
+        while (offers.get() < 10) commit(1);
+
+        assertThat(timesAsked).hasValueGreaterThanOrEqualTo(9 * 5);
+        assertAllWasSentOnceAndInOrder();
+    }
+
+    @Test
     void aReaderWhoseWaitEndsDuringADeliveryOfTheHubDoesNotRepeatIt() {
         var offered = new AtomicBoolean();
         read(delivery -> {

@@ -590,6 +590,11 @@ public final class Call {
             public void flush() {
                 sink.flush();
             }
+
+            @Override
+            public boolean awaitsItsThread() {
+                return sink.awaitsItsThread();
+            }
         };
     }
 

@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Gathers a round's live deliveries for one event loop, and hands them over as one task. */
 final class DeliveryRound implements Executor {
     private static final FastThreadLocal<DeliveryRound> OF_THIS_LOOP = new FastThreadLocal<>();
 
     private final Executor loop;
+    private final AtomicInteger unfinished = new AtomicInteger();
     private List<Runnable> tasks = new ArrayList<>();
 
     private DeliveryRound(Executor loop) {
@@ -29,13 +31,25 @@ final class DeliveryRound implements Executor {
         tasks.add(task);
     }
 
+    /** Whether the loop has yet to finish a round that it was given. */
+    boolean awaitsTheLoop() {
+        return unfinished.get() > 0;
+    }
+
     /** What it has gathered runs before anything that the loop is given later, and what it gathers later runs after that. */
     synchronized void flush() {
         if (tasks.isEmpty()) return;
         List<Runnable> round = tasks;
         tasks = new ArrayList<>(round.size());
+        unfinished.incrementAndGet();
         try {
-            loop.execute(() -> round.forEach(Runnable::run));
+            loop.execute(() -> {
+                try {
+                    round.forEach(Runnable::run);
+                } finally {
+                    unfinished.decrementAndGet();
+                }
+            });
         } catch (RejectedExecutionException stopped) {
             // The gateway has closed, and its connections with it.
         }

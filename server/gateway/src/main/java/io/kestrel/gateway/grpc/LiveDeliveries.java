@@ -26,4 +26,9 @@ record LiveDeliveries(GrpcStream stream, DeliveryRound round, EventStore store) 
     public void flush() {
         round.flush();
     }
+
+    @Override
+    public boolean awaitsItsThread() {
+        return round.awaitsTheLoop();
+    }
 }

@@ -29,6 +29,11 @@ public interface Subscription extends AutoCloseable {
 
         /** Follows an offer that was taken, once all subscribers have had theirs and before {@link #next} can return. */
         default void flush() {}
+
+        /** Whether what was flushed still waits for the thread that sends it. A slow reader is no such wait. */
+        default boolean awaitsItsThread() {
+            return false;
+        }
     }
 
     /**

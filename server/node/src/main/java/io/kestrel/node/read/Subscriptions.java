@@ -46,6 +46,9 @@ public final class Subscriptions implements AutoCloseable {
     /** A larger batch is not kept unpacked, so each subscriber's slice of it would unpack it again. */
     private static final int LARGE_BATCH_BYTES = 1 << 20;
 
+    /** A round is put off so often at most, so a thread that is stuck slows other subscribers only a little. */
+    private static final int MOST_PAUSES_FOR_A_THREAD = 5;
+
     private final Readiness readiness;
     private final AppliedLog applied;
     private final IndexedLog indexed;
@@ -59,10 +62,11 @@ public final class Subscriptions implements AutoCloseable {
     // Guarded by this.
     private final QueryTrie<Subscriber> trie = new QueryTrie<>();
     private final Set<Subscriber> ofWholeLog = new LinkedHashSet<>();
-    /** Those that have taken a delivery in the round under way. */
+    /** Those that have taken a delivery in the latest round. */
     private final List<Subscription.Shortcut> taken = new ArrayList<>();
 
     private int waiting;
+    private int pauses;
     private long rounds;
     private long lastRoundThrough;
     private long nextRoundAfter;
@@ -152,6 +156,13 @@ public final class Subscriptions implements AutoCloseable {
             gone.ends.forEach(end -> trie.remove(end, gone));
             ofWholeLog.remove(gone);
         }
+        // A delivery would only queue behind the last, and cost as much again.
+        if (pauses < MOST_PAUSES_FOR_A_THREAD && taken.stream().anyMatch(Subscription.Shortcut::awaitsItsThread)) {
+            pauses++;
+            return Math.max(1, paceNanos);
+        }
+        pauses = 0;
+        taken.clear();
         if (waiting == 0 || !(indexed.current() instanceof IndexView view) || view.head() <= nextRoundAfter)
             return Loop.UNTIL_SIGNALLED;
 
@@ -185,7 +196,6 @@ public final class Subscriptions implements AutoCloseable {
             subscriber.reached.clear();
         }
         taken.forEach(Subscription.Shortcut::flush);
-        taken.clear();
     }
 
     private List<Subscriber> match(List<Batch> batches) {
