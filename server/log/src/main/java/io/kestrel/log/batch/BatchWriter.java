@@ -107,7 +107,7 @@ public final class BatchWriter {
 
     /** Has other threads compress what has gathered. Waking one can cost this thread its core, so it is for when there is nothing to add. */
     public void packAhead() {
-        if (packsAhead) packers.forEach(BlockPacker::start);
+        if (packsAhead) BlockPacker.offer(packers);
     }
 
     private void addWriter() {
@@ -143,7 +143,7 @@ public final class BatchWriter {
     }
 
     /**
-     * Gives the events their positions, and leaves this writer empty. It only hashes: {@link Batch#bytes} compresses. If the clock
+     * Gives the events their positions, and leaves this writer empty. It only hashes: other threads and {@link Batch#bytes} compress. If the clock
      * went back, the batch takes the time of {@code previous}.
      *
      * @param format the newest that the cluster may write
@@ -170,6 +170,8 @@ public final class BatchWriter {
         eventCount = packersEvents = packersBytes = 0;
 
         packsAhead = format >= EntryFormat.COMPRESSED_BATCHES;
+        // It may wait behind other batches.
+        if (packsAhead && !isImport) BlockPacker.offerMostOf(parts);
         return new Unsealed(
                 parts,
                 count,

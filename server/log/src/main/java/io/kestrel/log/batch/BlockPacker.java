@@ -7,11 +7,15 @@ import io.kestrel.log.field.FieldWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a part of a batch's plain bytes into blocks, and compresses each. That needs neither positions nor a timestamp, so most of a
  * batch is packed while the rest still gathers.
+ *
+ * <p>Nobody waits for a helper. One that has lost its core in the middle of a part would hold up this batch and all behind it for
+ * milliseconds, and packing that part again takes a fraction of one.
  */
 final class BlockPacker {
     /** One old event costs this much decompression. See journal/format-4.md for the sizes that were tried. */
@@ -19,6 +23,9 @@ final class BlockPacker {
 
     /** A part ends with the event that takes it to this size, and so mostly has four blocks. Less would not pay for a hand-over. */
     static final int PART_BYTES = 4 * BLOCK_BYTES - (1 << 10);
+
+    /** Waking a thread for each would cost a tenth of the work. */
+    private static final int PARTS_A_HELPER = 3;
 
     /** What typical events shrink by at least. */
     private static final int LIKELY_RATIO = 3;
@@ -30,8 +37,9 @@ final class BlockPacker {
 
     private final boolean compresses;
     private final boolean isPinned;
-    private boolean hasStarted;
-    private @Nullable FieldWriter blocks;
+    private final AtomicBoolean isClaimed = new AtomicBoolean();
+    private boolean isOffered;
+    private volatile @Nullable FieldWriter blocks;
 
     BlockPacker(byte[] plain, int eventCount, boolean compresses) {
         this(plain, eventCount, compresses, false);
@@ -45,31 +53,52 @@ final class BlockPacker {
         this.isPinned = isPinned;
     }
 
-    /** Has another thread pack it, if one is free in time. */
-    void start() {
-        if (!hasStarted) ForkJoinPool.commonPool().execute(this::blocks);
-        hasStarted = true;
+    /** Has other threads pack them, as far as those are free in time. */
+    static void offer(List<BlockPacker> parts) {
+        int offered = parts.size();
+        while (offered > 0 && !parts.get(offered - 1).isOffered) parts.get(--offered).isOffered = true;
+        List<BlockPacker> fresh = List.copyOf(parts.subList(offered, parts.size()));
+        for (int left = fresh.size(); left > 0; left -= PARTS_A_HELPER)
+            ForkJoinPool.commonPool().execute(() -> packUnclaimed(fresh));
+    }
+
+    /** The same for a whole batch, but for the end that {@link #join} begins with. */
+    static void offerMostOf(List<BlockPacker> parts) {
+        offer(parts.subList(0, Math.max(0, parts.size() - 2)));
+    }
+
+    private static void packUnclaimed(List<BlockPacker> parts) {
+        for (BlockPacker part : parts) {
+            if (part.tryClaim()) part.blocks();
+        }
+    }
+
+    boolean tryClaim() {
+        return isClaimed.compareAndSet(false, true);
     }
 
     /** The whole batch. Its last part is the private section. */
     static byte[] join(byte[] header, List<BlockPacker> parts, long timestampMillis) {
-        for (int i = 0; i < parts.size() - 2; i++) parts.get(i).start();
-        int bytes = header.length;
+        offerMostOf(parts);
         // From the back, since other threads have begun at the front.
-        for (BlockPacker part : parts.reversed()) bytes += part.blocks().size();
+        packUnclaimed(parts.reversed());
+        List<FieldWriter> all = parts.stream().map(BlockPacker::blocks).toList();
+        int bytes = header.length;
+        for (FieldWriter part : all) bytes += part.size();
 
         byte[] packed = Arrays.copyOf(header, bytes);
         int at = header.length;
-        for (BlockPacker part : parts) {
-            System.arraycopy(part.blocks().array(), 0, packed, at, part.blocks().size());
-            at += part.blocks().size();
+        for (FieldWriter part : all) {
+            System.arraycopy(part.array(), 0, packed, at, part.size());
+            at += part.size();
         }
         StoredBlock.stampAll(packed, header.length, Batch.firstPositionIn(header), timestampMillis);
         return packed;
     }
 
-    synchronized FieldWriter blocks() {
-        if (blocks != null) return blocks;
+    /** Threads that pack it at once come to the same bytes, and the slower one stops. */
+    FieldWriter blocks() {
+        if (blocks instanceof FieldWriter packed) return packed;
 
         // Growing would hold a large event twice.
         var out = new FieldWriter(
@@ -78,6 +107,7 @@ final class BlockPacker {
                         : StoredBlock.HEADER_BYTES + plain.length / (compresses ? LIKELY_RATIO : 1));
         if (eventCount == 0) pack(0, plain.length, 0, out);
         else packEvents(out);
+        if (blocks instanceof FieldWriter packedMeanwhile) return packedMeanwhile;
         blocks = verified(out);
         return out;
     }
@@ -89,7 +119,7 @@ final class BlockPacker {
         int evenBytes = Math.ceilDiv(plain.length, blockCount);
 
         var in = new FieldReader(plain);
-        for (int from = 0, to = 0; from < plain.length; from = to) {
+        for (int from = 0, to = 0; from < plain.length && blocks == null; from = to) {
             in.moveTo(from, plain.length);
             int count = 0;
             for (; in.hasMore() && count < StoredBlock.MOST_EVENTS && to - from < evenBytes; count++) {

@@ -179,6 +179,20 @@ class CompressedBatchTest {
     }
 
     @Test
+    void aPartWhoseHelperNeverFinishesIsPackedByWhoeverNeedsIt() {
+        byte[] events = EventMessage.encode(Collections.nCopies(50, sale(0)));
+        byte[] header = new byte[Batch.HEADER_BYTES];
+        byte[] noKeys = {0};
+        Batch.writeHeader(header, 4, 50, ChainHead.EMPTY, 1, 1, events, noKeys);
+        var stalled = new BlockPacker(events, 50, true);
+        assertThat(stalled.tryClaim()).isTrue();
+
+        byte[] bytes = BlockPacker.join(header, List.of(stalled, new BlockPacker(noKeys, 0, true)), 1);
+
+        assertThat(Batch.parse(bytes).event(50).event()).isEqualTo(sale(0));
+    }
+
+    @Test
     void aBatchThatIsPackedWhileItGathersHasTheSameBytes() {
         List<EncodedAppend> appends = IntStream.range(0, 3000)
                 .mapToObj(order -> EncodedAppend.of("order-" + order, List.of(sale(2 * order), sale(2 * order + 1))))
