@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 final class Proposer implements AutoCloseable {
     /** Handing over a smaller one would take longer than compressing it. */
     private static final int LEAST_HANDED_OVER_BYTES = 16 << 10;
-    /** A larger one is not worth the memory that keeping it until its commit would take. */
-    private static final int MOST_KEPT_BYTES = 512 << 10;
+    /** Twice a full batch. A larger one is not worth the memory that keeping it until its commit would take. */
+    private static final long MOST_KEPT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 8, 512 << 10, 4 << 20);
 
     /** Each stays here until it has been proposed. The limit on batches in flight bounds it. */
     private final Queue<Runnable> proposals = new ConcurrentLinkedQueue<>();
