@@ -29,7 +29,7 @@ final class BundleLookUp {
     private static final int MOST_COSTLY = 8;
 
     /** The waits of fewer appends overlap too little to pay for hashing their names twice. */
-    private static final int LEAST_EXPECTED = 3;
+    private static final int LEAST_EXPECTED = 8;
 
     private static final CompletableFuture<@Nullable Findings> NONE = CompletableFuture.completedFuture(null);
 
