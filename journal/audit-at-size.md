@@ -52,8 +52,31 @@ quote, and the old build was not run beside it. A plain start took 5.1 s, one wi
 with a dispute's 20.9 s. After a kill at 12.6 s, the rest took 11.8 s with its start. A restore served after 24.1 s, of
 which the command took 6.5: most of a restore from a backup is the building of the index.
 
+## A copy in place of a disputed index
+
+A dispute's audit reads the index with a look-up for each key, and then the whole log. It may end by showing that a copy
+is needed after all. So a disputed index now counts as none: the node copies another voter's, which a second voter's
+digest must confirm, and the audit waits meanwhile. With fewer than two other ready voters no copy begins, and the audit
+goes on as before. The price is the diagnosis, since nobody learns whether the index was wrong. It is kept in
+`index.damaged`. `DisputedIndexTest` holds the audit back, so that only a copy can pass. It was not timed.
+
+The copy of an index used to begin with the last 512 segments, "since it is no use before then". But its check takes as
+long as the copy of the log (3 and 2.4 hours at 30 billion events, extrapolated), so it now begins with the first. The
+node then has more events to index afterwards. No test has over 512 segments, and the gain was not measured.
+
+## A restore that resumes
+
+| Option | |
+|---|---|
+| Save a place beside the log, with the digest and the rules so far | No second reading. But the place must be believed, and it is one more file that can disagree with the log. |
+| Read the source again, and skip the writes | It saves nothing from a bucket. |
+| **Read the kept log in place of the segments that it covers** | Chosen. The kept batches pass the same steps as fetched ones, and the name of the next segment proves them all by its hash. |
+
+A kept log with other events is refused, and never cut. Only batches without events are dropped, as the rules of an earlier run.
+
 ## Not done
 
-- A restore writes on one thread, and cannot resume.
+- A restore reads, writes and sums on one thread, and a node builds the index that a backup lacks on one. So 4 million
+  events a second are out of reach. It would take an index that is built in ranges. The index of an archive is fetched afresh after a kill.
 - A restart repeats the tables' proofs until the entries have all been read.
 - `kestrel verify`, and the audit after a failed comparison, run beside the buyers on one thread, and begin afresh.
