@@ -50,7 +50,14 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
     match c["op"]:
         case "append":
             events = [
-                k.Event(e["type"], e["tags"], e["data"], metadata=c.get("metadata"), amounts=e["amounts"])
+                k.Event(
+                    e["type"],
+                    e["tags"],
+                    e["data"],
+                    metadata=c.get("metadata"),
+                    amounts=e["amounts"],
+                    per_picked=e.get("perPicked", False),
+                )
                 for e in c["events"]
             ]
             deadline = datetime.fromtimestamp(c["notAfterMillis"] / 1000, UTC) if "notAfterMillis" in c else None
@@ -63,9 +70,16 @@ def call(client: k.Client | k.AsyncClient, c: Json) -> Any:
                 limits=map(limit, c["limits"]),
                 not_after=deadline,
                 follow_up=release(c),
+                pick=k.Pick(names(c["pick"]["pools"]), c["pick"]["count"]) if "pick" in c else None,
                 key=key,
                 timeout=timeout,
             )
+        case "setPool":
+            return client.pools.set(k.Pool(c["name"], c["rule"], c["rows"]), key=key)
+        case "removePool":
+            return client.pools.remove(c["name"], key=key)
+        case "getPool":
+            return client.pools.get(c["name"])
         case "abandon":
             return client.abandon(c["key"], timeout=timeout)
         case "read":
@@ -111,6 +125,12 @@ def answer(command: Json, result: object) -> Json:
     match result:
         case k.Committed():
             return {"answer": "accepted" if decides else "committed", **vars(result), "cursor": result.cursor}
+        case k.Pool():
+            return {"answer": "pool", **vars(result)}
+        case None if command["op"] == "getPool":
+            return {"answer": "none"}
+        case int() if command["op"].endswith("Pool"):
+            return {"answer": "changed", "position": result}
         case None:
             return {"answer": "declined", "reason": "abandoned"}
         case k.ReadResult(events, head):
@@ -135,6 +155,7 @@ def answer(command: Json, result: object) -> Json:
         case k.Declined(limit, rule):
             reason = "limit" if limit is not None else "rule" if rule is not None else "abandoned"
             reason = "deadline" if result.not_after else "missingAmount" if result.missing_amount else reason
+            reason = "noneFits" if result.none_fits else result.problem or reason
             return {"answer": "declined", "reason": reason, "duplicate": result.duplicate}
         case k.Rejected():
             return {"answer": "declined", "reason": str(result)}

@@ -13,6 +13,7 @@ import type { Facts } from "./facts.js";
 import { Store, type Selection } from "./generated/kestrel/v1/store_pb.js";
 import type { Lineage } from "./lineage.js";
 import type * as model from "./model.js";
+import { Pools } from "./pools.js";
 import { ask, read, type Convert } from "./read.js";
 import { scan, subscribe } from "./stream.js";
 import { abandon, append } from "./write.js";
@@ -64,6 +65,8 @@ const READ = [...COUNT, "backwards", "limit"] as const;
 export class Kestrel {
   /** Durable consumers, whose work several processes share. */
   readonly consumers: Consumers;
+  /** The lists of tags that appends pick from. */
+  readonly pools: Pools;
   readonly #cluster: Cluster;
   readonly #timeout: number;
   readonly #closing = new AbortController();
@@ -84,6 +87,7 @@ export class Kestrel {
     this.#cluster = new Cluster(seeds, tls ? { ca } : undefined, supplier, history?.toLowerCase(), zone);
     this.#timeout = timeout;
     this.consumers = new Consumers(this.#cluster, timeout, this.#closing.signal);
+    this.pools = new Pools(this.#cluster, timeout, this.#closing.signal);
     setMaxListeners(0, this.#closing.signal);
   }
 
@@ -118,6 +122,7 @@ export class Kestrel {
       "limits",
       "notAfter",
       "followUp",
+      "pick",
       "ack",
       "key",
       "history",
@@ -131,6 +136,7 @@ export class Kestrel {
       ack: encode.ack(options.ack),
       notAfterMillis: encode.time("notAfter", options.notAfter),
       followUp: encode.followUp(options.followUp),
+      pick: encode.pick(options.pick),
     };
     const named = options.history?.toLowerCase();
     return append(this.#cluster, request, this.#deadline(options), (lineage) => ({

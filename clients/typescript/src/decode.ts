@@ -1,7 +1,7 @@
 import type { Cursors } from "./cursors.js";
 import { InvalidError } from "./errors.js";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
-import type { Committed, Declined, InvalidCode, StoredEvent } from "./model.js";
+import type { Committed, Declined, InvalidCode, PoolProblem, StoredEvent } from "./model.js";
 
 const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 const UNBOUNDED = 2n ** 63n - 1n;
@@ -60,8 +60,10 @@ export function asOf(head: bigint, cursors: Cursors): { head: number; cursor: nu
   return { head: Number(head), cursor: cursors.of(head) };
 }
 
-export function committed(key: string, { first, last, duplicate }: wire.Committed, cursors: Cursors): Committed {
-  return { kind: "committed", key, first: Number(first), last: Number(last), cursor: cursors.of(last), duplicate };
+export function committed(key: string, answer: wire.Committed, cursors: Cursors): Committed {
+  const { first, last, duplicate, picked } = answer;
+  const where = { first: Number(first), last: Number(last), cursor: cursors.of(last) };
+  return { kind: "committed", key, ...where, duplicate, ...(picked.length > 0 && { picked }) };
 }
 
 function exact(value: bigint): number | bigint {
@@ -86,6 +88,12 @@ export function declined(key: string, answer: wire.Declined, cursors: Cursors): 
     return { ...common, by: "deadline", notAfter, timestamp: new Date(Number(answer.reason.value.timestampMillis)) };
   }
   if (answer.reason.case === "staleReceipt") return { ...common, by: "staleReceipt" };
+  if (answer.reason.case === "noneFits") return { ...common, by: "noneFits" };
+  if (answer.reason.case === "unusablePool") {
+    const { pool, problem } = answer.reason.value;
+    const word = wire.UnusablePool_Problem[problem]?.toLowerCase() ?? "other";
+    return { ...common, by: "pool", pool, problem: word as PoolProblem };
+  }
   return { ...common, by: "abandoned" };
 }
 

@@ -5,7 +5,18 @@ import { randomUUID } from "node:crypto";
 import { isDate } from "node:util/types";
 import * as wire from "./generated/kestrel/v1/store_pb.js";
 import { showsAllItHolds, wholeJson } from "./json.js";
-import type { BalanceOptions, Clause, FollowUp, Limit, NewEvent, Query, ReadOptions, Receipt } from "./model.js";
+import type {
+  BalanceOptions,
+  Clause,
+  FollowUp,
+  Limit,
+  NewEvent,
+  Pool,
+  PoolPick,
+  Query,
+  ReadOptions,
+  Receipt,
+} from "./model.js";
 
 /** A Map or a Promise has no fields, and would pass for an empty object. */
 export function plain<T extends object>(name: string, value: T): T {
@@ -21,7 +32,7 @@ export function checkFields<T extends object>(name: string, value: T, known: rea
 }
 
 /** Encoding would turn half a surrogate pair into U+FFFD, and so two different keys or tags into one. */
-function text(name: string, value: string): string {
+export function text(name: string, value: string): string {
   if (typeof value !== "string" || !value.isWellFormed()) throw new TypeError(`${name} must be a valid Unicode string`);
   return value;
 }
@@ -81,7 +92,9 @@ export function time(name: string, value: Date | undefined): bigint | undefined 
 
 /** The result shares nothing with its argument, so a resend is the same whatever the caller changes meanwhile. */
 export function event(value: NewEvent): wire.Event {
-  checkFields("an event", value, ["type", "tags", "data", "id", "metadata", "amounts"]);
+  checkFields("an event", value, ["type", "tags", "data", "id", "metadata", "amounts", "perPicked"]);
+  if (value.perPicked !== undefined && typeof value.perPicked !== "boolean")
+    throw new TypeError("perPicked must be true or false");
   return create(wire.EventSchema, {
     type: text("type", value.type),
     tags: texts("tags", value.tags),
@@ -89,6 +102,7 @@ export function event(value: NewEvent): wire.Event {
     id: text("id", value.id ?? "").toLowerCase(),
     metadata: metadata(value.metadata ?? {}),
     amounts: value.amounts === undefined ? undefined : amounts(value.amounts),
+    perPicked: value.perPicked,
   });
 }
 
@@ -141,6 +155,24 @@ export function followUp(value: FollowUp | undefined): wire.FollowUp | undefined
     afterMillis: wholeNumber("afterMillis", afterMillis),
     events: listOf(events).map(event),
     unless: unless === undefined ? undefined : query(unless),
+  });
+}
+
+export function pick(value: PoolPick | undefined): wire.Pick | undefined {
+  if (value === undefined) return undefined;
+  const { pools, count } = checkFields("pick", value, ["pools", "count"]);
+  // More than the field holds must not wrap round to a count that the store would take.
+  const most = Math.min(Number(wholeNumber("pick.count", count)), 2 ** 31 - 1);
+  return create(wire.PickSchema, { pools: texts("pick.pools", pools), count: most });
+}
+
+export function pool(value: Pool): wire.Pool {
+  const { name, rule, rows } = checkFields("a pool", value, ["name", "rule", "rows"]);
+  if (!Array.isArray(rows)) throw new TypeError("rows must be an array of arrays of tags");
+  return create(wire.PoolSchema, {
+    name: text("name", name),
+    rule: text("rule", rule),
+    rows: Array.from(rows, (row) => ({ tags: texts("a row", row) })),
   });
 }
 

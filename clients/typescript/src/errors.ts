@@ -17,3 +17,15 @@ export class InvalidError extends Error {
 export class UnavailableError extends Error {
   override readonly name = "UnavailableError";
 }
+
+/** A change may or may not take effect. Make the same one with this `key` to settle it. */
+export class UnknownOutcomeError extends Error {
+  override readonly name = "UnknownOutcomeError";
+
+  constructor(
+    readonly key: string,
+    cause: Error,
+  ) {
+    super(`the change with the key ${key} may or may not take effect: ${cause.message}`, { cause });
+  }
+}

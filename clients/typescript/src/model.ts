@@ -9,6 +9,8 @@ export interface NewEvent {
   metadata?: Readonly<Record<string, string>>;
   /** For some of its tags, a whole number that limits, rules and reads can sum. */
   amounts?: Readonly<Record<string, number | bigint>>;
+  /** In an append with a `pick`, or its follow-up: the event is repeated for each picked tag, with that tag added. */
+  perPicked?: boolean;
 }
 
 /** A committed event. */
@@ -66,6 +68,23 @@ export interface FollowUp {
   unless?: Query;
 }
 
+/** Rows of tags, best first. Tags that follow each other are neighbours. */
+export interface Pool {
+  name: string;
+  /** The rule that says when a tag is taken. */
+  rule: string;
+  rows: readonly (readonly string[])[];
+}
+
+/** Asks for the first `count` free neighbours in one row of these pools, by pool, row and place in the row. */
+export interface PoolPick {
+  pools: readonly string[];
+  count: number;
+}
+
+export type PoolProblem =
+  "unknown_pool" | "rows_too_short" | "rule_not_in_force" | "tag_not_covered" | "events_not_counted" | "other";
+
 /** Synced to disk on a majority. After a resend, even a call's own commit may be marked `duplicate`. */
 export interface Committed {
   kind: "committed";
@@ -75,6 +94,8 @@ export interface Committed {
   /** Of `last`. */
   cursor: number;
   duplicate: boolean;
+  /** In the answer to an append with a `pick`, in the order of their row. */
+  picked?: string[];
 }
 
 /** The event at `position` breaks this clause, counted from 0. No copy of this request can ever commit. */
@@ -86,7 +107,7 @@ export interface Conflict {
   cursor: number;
 }
 
-/** A limit, a rule, a deadline or `abandon` has closed the key. Trying again takes a new one. `staleReceipt` leaves it open. */
+/** A limit, a rule, a pick, a deadline or `abandon` has closed the key. Trying again takes a new one. `staleReceipt` leaves it open. */
 export type Declined = {
   kind: "declined";
   key: string;
@@ -104,6 +125,8 @@ export type Declined = {
   | { by: "missingAmount"; rule: string }
   | { by: "deadline"; notAfter: Date; timestamp: Date }
   | { by: "staleReceipt" }
+  | { by: "noneFits" }
+  | { by: "pool"; pool: string; problem: PoolProblem }
   | { by: "abandoned" }
 );
 
@@ -186,6 +209,7 @@ export interface AppendOptions extends PositionOptions {
   /** It is declined if its timestamp would be later. */
   notAfter?: Date;
   followUp?: FollowUp;
+  pick?: PoolPick;
   /** Applied at most once for the life of the log. The client makes one if it is absent. */
   key?: string;
 }

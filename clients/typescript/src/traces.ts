@@ -7,6 +7,7 @@ import type { StoredEvent } from "./model.js";
 const MOST_METADATA_ENTRIES = 64;
 const MOST_METADATA_BYTES = 64 << 10;
 const AMOUNT_BYTES = 8;
+const MOST_TAG_BYTES = 1024;
 
 const api = load();
 
@@ -20,7 +21,7 @@ function load(): typeof OpenTelemetry | undefined {
 }
 
 /** Adds the active span to an append's events, unless that would make it too large for the store. */
-export function addTrace(events: wire.Event[], unless: wire.Query | undefined, mostBytes: number): void {
+export function addTrace(events: wire.Event[], unless: wire.Query | undefined, picks: number, mostBytes: number): void {
   if (api === undefined) return;
   const trace: Record<string, string> = {};
   api.propagation.inject(api.context.active(), trace, {
@@ -38,8 +39,9 @@ export function addTrace(events: wire.Event[], unless: wire.Query | undefined, m
     const metadataBytes = utf8Bytes(entries.flat());
     if (entries.length > MOST_METADATA_ENTRIES || metadataBytes > MOST_METADATA_BYTES) return;
     const amounts = Object.keys(event.amounts);
-    bytes += event.data.length + metadataBytes + AMOUNT_BYTES * amounts.length;
-    bytes += utf8Bytes([event.type, ...event.tags, ...amounts]);
+    let its = event.data.length + metadataBytes + AMOUNT_BYTES * amounts.length;
+    its += utf8Bytes([event.type, ...event.tags, ...amounts]);
+    bytes += event.perPicked ? picks * (its + MOST_TAG_BYTES) : its;
   }
   if (bytes <= mostBytes) for (const event of events) event.metadata = traced(event);
 }

@@ -13,7 +13,10 @@ import { addTrace } from "./traces.js";
 
 const MOST_DATA_BYTES = 8 << 20;
 
-type Append = Pick<wire.Append, "key" | "events" | "condition" | "limits" | "notAfterMillis" | "followUp" | "ack">;
+type Append = Pick<
+  wire.Append,
+  "key" | "events" | "condition" | "limits" | "notAfterMillis" | "followUp" | "ack" | "pick"
+>;
 
 /** It is never marked as `neverSent`, so the log records every Declined, and each one is final whoever sees the key. */
 export async function append(
@@ -26,7 +29,7 @@ export async function append(
   if (events.reduce((bytes, event) => bytes + event.data.length, 0) > MOST_DATA_BYTES) {
     return invalid(request.key, new InvalidError("TOO_LARGE", "events", "events: hold over 8 MiB; split the append"));
   }
-  addTrace(events, request.followUp?.unless, MOST_DATA_BYTES);
+  addTrace(events, request.followUp?.unless, request.pick?.count ?? 0, MOST_DATA_BYTES);
   let isLost = false;
   const noting: Convert<Append> = (lineage) => {
     try {

@@ -22,7 +22,7 @@ function describe(result: AppendResult | Outcome<string>, success = "committed")
     case "committed":
       return { ...result, answer: success };
     case "declined":
-      return { ...result, answer: "declined", reason: result.by };
+      return { ...result, answer: "declined", reason: result.by === "pool" ? result.problem : result.by };
     case "rejected":
       return { answer: "declined", reason: result.reason };
     case "keyReused":
@@ -71,7 +71,7 @@ function number(command: Json): Promise<Outcome<string>> {
 }
 
 async function run(command: Json): Promise<Json | undefined> {
-  const { key, after, timeoutMillis: timeout } = command;
+  const { key, after, name, pick, timeoutMillis: timeout } = command;
   const [since, until] = [command.sinceMillis, command.untilMillis].map((at) => (at === undefined ? at : new Date(at)));
   switch (command.op) {
     case "connect": {
@@ -91,7 +91,18 @@ async function run(command: Json): Promise<Json | undefined> {
       const events = command.events.map((event: Json) => ({ ...event, metadata: command.metadata }));
       const notAfter = "notAfterMillis" in command ? new Date(command.notAfterMillis) : undefined;
       const followUp = release(command);
-      return describe(await kestrel.append(events, { condition, limits, notAfter, followUp, key, timeout }));
+      return describe(await kestrel.append(events, { condition, limits, notAfter, followUp, pick, key, timeout }));
+    }
+    case "setPool":
+      return {
+        answer: "changed",
+        ...(await kestrel.pools.set({ name, rule: command.rule, rows: command.rows }, { key })),
+      };
+    case "removePool":
+      return { answer: "changed", ...(await kestrel.pools.remove(name, { key })) };
+    case "getPool": {
+      const pool = await kestrel.pools.get(name);
+      return pool ? { answer: "pool", ...pool } : { answer: "none" };
     }
     case "abandon":
       return describe(await kestrel.abandon(key, { timeout }));

@@ -15,6 +15,7 @@ from ._model import (
     FollowUp,
     Limit,
     Newest,
+    Pick,
     Query,
     QueryItem,
     ReadResult,
@@ -22,11 +23,13 @@ from ._model import (
     StoredEvent,
     new_key,
 )
+from ._pools import AsyncPools, Pool, Pools
 from ._traces import resume_trace
 
 __all__ = [
     "AsyncClient",
     "AsyncConsumers",
+    "AsyncPools",
     "Balance",
     "Balances",
     "Clause",
@@ -48,6 +51,9 @@ __all__ = [
     "Message",
     "Newest",
     "ParkedMessage",
+    "Pick",
+    "Pool",
+    "Pools",
     "Query",
     "QueryItem",
     "ReadResult",

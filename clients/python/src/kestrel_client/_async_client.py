@@ -16,7 +16,8 @@ from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import AsyncConsumers
 from ._facts import Fact, Limits, Logic
-from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
+from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Pick, Query, ReadResult, Receipt, StoredEvent
+from ._pools import AsyncPools, PoolCalls
 from ._steps import Await, Call, Calls, Pending, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
@@ -34,6 +35,11 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         """Durable consumers, whose work several processes share."""
         return AsyncConsumers(ConsumerCalls(self._cluster, self._timeout), self._run)
 
+    @property
+    def pools(self) -> AsyncPools:
+        """The lists of tags that appends pick from."""
+        return AsyncPools(PoolCalls(self._cluster, self._timeout), self._run)
+
     async def append(
         self,
         events: Event | Iterable[Event],
@@ -42,6 +48,7 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
         follow_up: FollowUp | None = None,
+        pick: Pick | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
         history: UUID | str | None = None,
@@ -52,7 +59,8 @@ class AsyncClient(BaseClient[grpc.aio.Channel]):
         See `Client.append`.
         """
         clauses = list(condition)
-        request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
+        wired = map(_wire.clause, clauses)
+        request = _wire.append(events, wired, limits, _wire.key(key), not_after, ack, follow_up, pick)
         return await self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses, history))
 
     async def decide(

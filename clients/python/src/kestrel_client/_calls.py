@@ -6,6 +6,8 @@ from datetime import datetime
 from typing import TypeVar
 from uuid import UUID
 
+from google.protobuf.message import Message
+
 from . import _wire
 from ._cluster import Cluster
 from ._errors import Conflict, Declined, Invalid, KeyReused, Refused, Unknown
@@ -15,6 +17,7 @@ from ._proto import store_pb2 as pb
 from ._steps import Budget, Setback, Steps, refusal
 
 AnswerT = TypeVar("AnswerT", pb.ReadResult, pb.KeyLookup)
+MessageT = TypeVar("MessageT", bound=Message)
 
 
 def settle(
@@ -222,16 +225,32 @@ def _ask(
     budget: Budget,
     admit: Callable[[], Lineage],
 ) -> Steps[AnswerT]:
-    """`admit` is asked before each attempt, and puts the caller's positions into the request."""
+    return (yield from repeat(cluster, method, request, answer, budget, admit, lambda a: (a.head, a.applied_term)))[0]
+
+
+def repeat(
+    cluster: Cluster,
+    method: str,
+    request: Message,
+    answer: type[MessageT],
+    budget: Budget,
+    admit: Callable[[], Lineage],
+    reach: Callable[[MessageT], tuple[int, int]],
+) -> Steps[tuple[MessageT, Lineage]]:
+    """Any call that is safe to repeat.
+
+    `admit` is asked before each attempt, and puts the caller's positions into the request. `reach` gives the position
+    that an answer proves, and its term or 0.
+    """
     reason = "the call had no time left"
-    pin = cluster.pin
     while budget.left() and not cluster.closed:
         try:
             address = yield from cluster.choose(budget)
-            history = admit().history
-            found = answer.FromString((yield from cluster.call(address, method, request, budget, history)))
-            pin.see(found.head, history, found.applied_term)
-            return found
+            lineage = admit()
+            found = answer.FromString((yield from cluster.call(address, method, request, budget, lineage.history)))
+            position, term = reach(found)
+            cluster.pin.see(position, lineage.history, term)
+            return found, lineage
         except Setback as setback:
             reason = str(setback)
             yield budget.pause(setback.retry_after)

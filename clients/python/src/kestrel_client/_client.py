@@ -19,7 +19,8 @@ from ._base import CHANNEL_OPTIONS, BaseClient
 from ._consumer_calls import ConsumerCalls
 from ._consumers import Consumers
 from ._facts import Fact, Limits, Logic
-from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Query, ReadResult, Receipt, StoredEvent
+from ._model import Clause, Committed, Delivery, Event, FollowUp, Limit, Pick, Query, ReadResult, Receipt, StoredEvent
+from ._pools import PoolCalls, Pools
 from ._steps import Await, Call, Calls, Pending, Receive, Resolve, Setback, Sleep, Step, Steps, Subscribe, T, explain
 from ._subscription import Subscription
 
@@ -38,6 +39,11 @@ class Client(BaseClient[grpc.Channel]):
         """Durable consumers, whose work several processes share."""
         return Consumers(ConsumerCalls(self._cluster, self._timeout), self._run)
 
+    @property
+    def pools(self) -> Pools:
+        """The lists of tags that appends pick from."""
+        return Pools(PoolCalls(self._cluster, self._timeout), self._run)
+
     def append(
         self,
         events: Event | Iterable[Event],
@@ -46,6 +52,7 @@ class Client(BaseClient[grpc.Channel]):
         condition: Iterable[Clause] = (),
         limits: Iterable[Limit] = (),
         follow_up: FollowUp | None = None,
+        pick: Pick | None = None,
         not_after: datetime | None = None,
         key: str | None = None,
         history: UUID | str | None = None,
@@ -57,7 +64,8 @@ class Client(BaseClient[grpc.Channel]):
         its timestamp would be later than `not_after`. With `history`, a plain `after` is a position of that.
         """
         clauses = list(condition)
-        request = _wire.append(events, map(_wire.clause, clauses), limits, _wire.key(key), not_after, ack, follow_up)
+        wired = map(_wire.clause, clauses)
+        request = _wire.append(events, wired, limits, _wire.key(key), not_after, ack, follow_up, pick)
         return self._run(_calls.settle(self._cluster, request, self._budget(timeout), clauses, history))
 
     def decide(

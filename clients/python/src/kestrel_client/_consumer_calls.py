@@ -7,13 +7,14 @@ from typing import TypeVar
 
 from google.protobuf import message as protobuf
 
-from . import _wire
+from . import _calls, _wire
 from ._cluster import Cluster
 from ._cursors import Cursors, cursor_of
 from ._errors import Refused
+from ._lineage import Lineage
 from ._model import Query, Receipt, StoredEvent, new_key
 from ._proto import consumers_pb2 as pb
-from ._steps import Budget, Setback, Steps
+from ._steps import Budget, Steps
 
 AnswerT = TypeVar("AnswerT", bound=protobuf.Message)
 
@@ -187,28 +188,22 @@ class ConsumerCalls:
         self, method: str, request: protobuf.Message, answer: type[AnswerT], wait: float = 0, **given: int | None
     ) -> Steps[tuple[AnswerT, Cursors]]:
         """For a call with positions. `given` has the caller's, by their fields in the request."""
-        cluster = self._cluster
+
+        def admit() -> Lineage:
+            lineage = self._cluster.pin.admit_call()
+            for field, number in given.items():
+                if number:
+                    setattr(request, field, lineage.position_of(field, number))
+            return lineage
+
         budget = Budget(self._timeout + wait, patience=1 + wait)
-        reason = "the call had no time left"
-        while budget.left() and not cluster.closed:
-            try:
-                address = yield from cluster.choose(budget)
-                lineage = cluster.pin.admit_call()
-                history = lineage.history
-                for field, number in given.items():
-                    if number:
-                        setattr(request, field, lineage.position_of(field, number))
-                reply = yield from cluster.call(address, f"Consumers/{method}", request, budget, history)
-            except Setback as setback:
-                reason = str(setback)
-                yield budget.pause(setback.retry_after)
-                continue
-            found = answer.FromString(reply)
-            cluster.pin.see(_furthest_in(found), history, found.applied_term if isinstance(found, pb.Messages) else 0)
-            return found, lineage.cursors
-        raise Refused("the client is closed" if cluster.closed else reason)
+        found, lineage = yield from _calls.repeat(
+            self._cluster, f"Consumers/{method}", request, answer, budget, admit, _reach
+        )
+        return found, lineage.cursors
 
 
-def _furthest_in(answer: protobuf.Message) -> int:
-    messages = answer.messages if isinstance(answer, pb.Messages) else ()
-    return max((message.events[-1].position for message in messages), default=0)
+def _reach(answer: protobuf.Message) -> tuple[int, int]:
+    if not isinstance(answer, pb.Messages):
+        return 0, 0
+    return max((message.events[-1].position for message in answer.messages), default=0), answer.applied_term

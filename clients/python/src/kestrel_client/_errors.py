@@ -33,6 +33,7 @@ class Declined(KestrelError):
     This is final for the key. Whatever is sent with it later is Declined as a `duplicate`, with this same reason.
     `at_most` is None for a rule with no upper bound. `missing_amount` says that an event lacks one that the rule sums.
     `stale_receipt` says that the cause is none of these, but that its `ack` had ended. That leaves the key open.
+    A pick is declined as `none_fits` if no row had room, or with a `pool` and its `problem`, such as "unknown_pool".
     """
 
     limit: int | None
@@ -45,6 +46,9 @@ class Declined(KestrelError):
     missing_amount: bool = False
     not_after: datetime | None = None
     stale_receipt: bool = False
+    none_fits: bool = False
+    pool: str | None = None
+    problem: str | None = None
 
     @property
     def cursor(self) -> int:
@@ -54,6 +58,10 @@ class Declined(KestrelError):
     def __str__(self) -> str:
         if self.stale_receipt:
             return "its receipt has ended; the message is settled, or will be delivered again"
+        if self.none_fits:
+            return f"no row had so many free neighbours at position {self.position}"
+        if self.pool is not None:
+            return f"pool {self.pool!r} cannot serve the pick: {self.problem}"
         if self.not_after is not None:
             return f"its deadline was {self.not_after.isoformat()}"
         if self.missing_amount:

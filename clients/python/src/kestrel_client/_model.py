@@ -77,7 +77,8 @@ def _names(names: str | Iterable[str]) -> tuple[str, ...]:
 class Event:
     """Something that happened. Text given as `data` is stored as UTF-8.
 
-    `amounts` gives some of its tags a whole number, which limits, rules and reads can sum.
+    `amounts` gives some of its tags a whole number, which limits, rules and reads can sum. In an append with a `Pick`,
+    one that is `per_picked` is repeated for each picked tag, with that tag added.
     """
 
     type: str
@@ -86,6 +87,7 @@ class Event:
     id: UUID | None
     metadata: Mapping[str, str] = field(hash=False)
     amounts: Mapping[str, int] = field(hash=False)
+    per_picked: bool = field(repr=False)
 
     def __init__(
         self,
@@ -96,6 +98,7 @@ class Event:
         id: UUID | str | None = None,
         metadata: Mapping[str, str] | None = None,
         amounts: Mapping[str, int] | None = None,
+        per_picked: bool = False,
     ) -> None:
         vars(self).update(
             type=text("type", type),
@@ -104,6 +107,7 @@ class Event:
             id=id if id is None or isinstance(id, UUID) else UUID(text("id", id)),
             metadata={} if metadata is None else _metadata(metadata),
             amounts={} if amounts is None else _amounts(amounts),
+            per_picked=bool(per_picked),
         )
 
 
@@ -216,13 +220,30 @@ class FollowUp:
             object.__setattr__(self, "events", tuple(self.events))
 
 
+@dataclass(frozen=True, init=False)
+class Pick:
+    """Asks for the first `count` free neighbours in one row of these pools, by pool, row and place in the row."""
+
+    pools: tuple[str, ...]
+    count: int
+
+    def __init__(self, pools: str | Iterable[str], count: int) -> None:
+        if not isinstance(count, int) or isinstance(count, bool):
+            raise TypeError(f"count must be an int, and not {type(count).__name__}")
+        vars(self).update(pools=_names(pools), count=count)
+
+
 @dataclass(frozen=True)
 class Committed:
-    """Synced to disk on a majority, at these positions. It is a `duplicate` if an earlier attempt put it there."""
+    """Synced to disk on a majority, at these positions. It is a `duplicate` if an earlier attempt put it there.
+
+    In the answer to an append with a `Pick`, `picked` has its tags, in the order of their row.
+    """
 
     first: int
     last: int
     duplicate: bool = False
+    picked: tuple[str, ...] = ()
 
     @property
     def cursor(self) -> int:

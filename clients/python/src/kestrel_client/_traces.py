@@ -20,6 +20,7 @@ _MOST_METADATA_ENTRIES = 64
 _MOST_METADATA_BYTES = 64 << 10
 _MOST_APPEND_BYTES = 8 << 20
 _AMOUNT_BYTES = 8
+_MOST_TAG_BYTES = 1024
 
 
 def add_to(request: pb.Append) -> None:
@@ -31,21 +32,22 @@ def add_to(request: pb.Append) -> None:
         return
     events = [*request.events, *request.follow_up.events]
     unless = [name for item in request.follow_up.unless.items for name in (*item.types, *item.tags)]
-    if _has_room(events, unless, trace):
+    if _has_room(events, unless, trace, request.pick.count):
         for event in events:
             if PARENT not in event.metadata:
                 event.metadata.update(trace)
 
 
-def _has_room(events: list[pb.Event], unless: list[str], trace: dict[str, str]) -> bool:
+def _has_room(events: list[pb.Event], unless: list[str], trace: dict[str, str], picks: int) -> bool:
     size = _utf8_size(*unless)
     for event in events:
         metadata = event.metadata if PARENT in event.metadata else {**event.metadata, **trace}
         metadata_size = _utf8_size(*metadata, *metadata.values())
         if len(metadata) > _MOST_METADATA_ENTRIES or metadata_size > _MOST_METADATA_BYTES:
             return False
-        size += len(event.data) + metadata_size + _AMOUNT_BYTES * len(event.amounts)
-        size += _utf8_size(event.type, *event.tags, *event.amounts)
+        its = len(event.data) + metadata_size + _AMOUNT_BYTES * len(event.amounts)
+        its += _utf8_size(event.type, *event.tags, *event.amounts)
+        size += picks * (its + _MOST_TAG_BYTES) if event.per_picked else its
     return size <= _MOST_APPEND_BYTES
 
 

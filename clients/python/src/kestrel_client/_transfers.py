@@ -19,6 +19,8 @@ _RECEIVE = "/kestrel.v1.Consumers/Receive"
 def may_be_long(call: Call) -> bool:
     if isinstance(call.request, pb.Read):
         return any(each.mode in (pb.Selection.FORWARDS, pb.Selection.BACKWARDS) for each in call.request.selections)
+    if isinstance(call.request, pb.GetPoolRequest):
+        return True
     return call.method.startswith("/kestrel.v1.Consumers/") or call.request.ByteSize() > _LARGE_REQUEST_BYTES
 
 

@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 from . import _traces
 from ._cursors import Cursors
 from ._errors import Declined, Invalid, KeyReused
-from ._model import Clause, Committed, Event, FollowUp, Limit, Newest, Query, Receipt, StoredEvent, new_key, text
+from ._model import Clause, Committed, Event, FollowUp, Limit, Newest, Pick, Query, Receipt, StoredEvent, new_key, text
 from ._proto import store_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -59,11 +59,14 @@ def append(
     not_after: datetime | None = None,
     ack: Receipt | None = None,
     follow_up: FollowUp | None = None,
+    pick: Pick | None = None,
 ) -> pb.Append:
     """Never marks it `never_sent`, so the store records every Declined, and no delayed copy can commit after one."""
     request = pb.Append(condition=condition, key=key, not_after_millis=_millis(not_after))
     if ack is not None:
         request.ack.CopyFrom(pb.Ack(consumer=ack.consumer, receipt=ack.token))
+    if pick is not None:
+        request.pick.CopyFrom(pb.Pick(pools=pick.pools, count=pick.count))
     _add_events(request, events)
     if follow_up is not None:
         _add_events(request.follow_up, follow_up.events)
@@ -95,6 +98,8 @@ def _add_events(message: pb.Append | pb.FollowUp, events: Event | Iterable[Event
         added = message.events.add(type=e.type, tags=e.tags, data=e.data, id=str(e.id or ""), metadata=e.metadata)
         if e.amounts:
             added.amounts.update(e.amounts)
+        if e.per_picked:
+            added.per_picked = True
 
 
 def listed(events: Event | Iterable[Event]) -> list[Event]:
@@ -117,7 +122,8 @@ def newest(found: pb.Matches, cursors: Cursors) -> Newest | None:
 
 
 def committed(answer: pb.Committed, cursors: Cursors) -> Committed:
-    return Committed(cursors.hand_out(answer.first), cursors.hand_out(answer.last), answer.duplicate)
+    first, last = cursors.hand_out(answer.first), cursors.hand_out(answer.last)
+    return Committed(first, last, answer.duplicate, tuple(answer.picked))
 
 
 def declined(answer: pb.Declined, cursors: Cursors) -> Declined:
@@ -128,6 +134,11 @@ def declined(answer: pb.Declined, cursors: Cursors) -> Declined:
     why = Declined(limit, rule, answer.tag, answer.balance, at_most, position, answer.duplicate)
     why.missing_amount = answer.missing_amount
     why.stale_receipt = answer.HasField("stale_receipt")
+    why.none_fits = answer.none_fits
+    if answer.HasField("unusable_pool"):
+        problem, known = answer.unusable_pool.problem, pb.UnusablePool.Problem
+        why.pool = answer.unusable_pool.pool
+        why.problem = known.Name(problem).lower() if problem in known.values() else "other"
     if answer.HasField("past_deadline"):
         why.not_after = _EPOCH + answer.past_deadline.not_after_millis * _MILLISECOND
     return why

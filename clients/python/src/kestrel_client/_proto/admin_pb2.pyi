@@ -272,6 +272,22 @@ class RuleChanged(_message.Message):
     position: int
     def __init__(self, position: _Optional[int] = ...) -> None: ...
 
+class PoolChange(_message.Message):
+    __slots__ = ("key", "remove", "set")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_FIELD_NUMBER: _ClassVar[int]
+    SET_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    remove: str
+    set: _store_pb2.Pool
+    def __init__(self, key: _Optional[str] = ..., remove: _Optional[str] = ..., set: _Optional[_Union[_store_pb2.Pool, _Mapping]] = ...) -> None: ...
+
+class PoolChanged(_message.Message):
+    __slots__ = ("position",)
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    def __init__(self, position: _Optional[int] = ...) -> None: ...
+
 class CheckRuleRequest(_message.Message):
     __slots__ = ("rule", "after")
     RULE_FIELD_NUMBER: _ClassVar[int]

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Event(_message.Message):
-    __slots__ = ("type", "tags", "data", "id", "metadata", "amounts")
+    __slots__ = ("type", "tags", "data", "id", "metadata", "amounts", "per_picked")
     class MetadataEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -28,13 +28,15 @@ class Event(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
     AMOUNTS_FIELD_NUMBER: _ClassVar[int]
+    PER_PICKED_FIELD_NUMBER: _ClassVar[int]
     type: str
     tags: _containers.RepeatedScalarFieldContainer[str]
     data: bytes
     id: str
     metadata: _containers.ScalarMap[str, str]
     amounts: _containers.ScalarMap[str, int]
-    def __init__(self, type: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., data: _Optional[bytes] = ..., id: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., amounts: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    per_picked: bool
+    def __init__(self, type: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., data: _Optional[bytes] = ..., id: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., amounts: _Optional[_Mapping[str, int]] = ..., per_picked: bool = ...) -> None: ...
 
 class StoredEvent(_message.Message):
     __slots__ = ("position", "timestamp_millis", "event", "append_continues", "writer")
@@ -115,7 +117,7 @@ class Limit(_message.Message):
     def __init__(self, taken: _Optional[_Union[Query, _Mapping]] = ..., returned: _Optional[_Union[Query, _Mapping]] = ..., at_most: _Optional[int] = ..., sum: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent", "not_after_millis", "follow_up", "ack")
+    __slots__ = ("events", "condition", "key", "wants_missed", "limits", "never_sent", "not_after_millis", "follow_up", "ack", "pick")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -125,6 +127,7 @@ class Append(_message.Message):
     NOT_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
     FOLLOW_UP_FIELD_NUMBER: _ClassVar[int]
     ACK_FIELD_NUMBER: _ClassVar[int]
+    PICK_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[Event]
     condition: _containers.RepeatedCompositeFieldContainer[Clause]
     key: str
@@ -134,7 +137,16 @@ class Append(_message.Message):
     not_after_millis: int
     follow_up: FollowUp
     ack: Ack
-    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ..., not_after_millis: _Optional[int] = ..., follow_up: _Optional[_Union[FollowUp, _Mapping]] = ..., ack: _Optional[_Union[Ack, _Mapping]] = ...) -> None: ...
+    pick: Pick
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., condition: _Optional[_Iterable[_Union[Clause, _Mapping]]] = ..., key: _Optional[str] = ..., wants_missed: bool = ..., limits: _Optional[_Iterable[_Union[Limit, _Mapping]]] = ..., never_sent: bool = ..., not_after_millis: _Optional[int] = ..., follow_up: _Optional[_Union[FollowUp, _Mapping]] = ..., ack: _Optional[_Union[Ack, _Mapping]] = ..., pick: _Optional[_Union[Pick, _Mapping]] = ...) -> None: ...
+
+class Pick(_message.Message):
+    __slots__ = ("pools", "count")
+    POOLS_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    pools: _containers.RepeatedScalarFieldContainer[str]
+    count: int
+    def __init__(self, pools: _Optional[_Iterable[str]] = ..., count: _Optional[int] = ...) -> None: ...
 
 class FollowUp(_message.Message):
     __slots__ = ("events", "unless", "after_millis")
@@ -195,14 +207,16 @@ class GroupResult(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[AppendResult, _Mapping]]] = ...) -> None: ...
 
 class Committed(_message.Message):
-    __slots__ = ("first", "last", "duplicate")
+    __slots__ = ("first", "last", "duplicate", "picked")
     FIRST_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    PICKED_FIELD_NUMBER: _ClassVar[int]
     first: int
     last: int
     duplicate: bool
-    def __init__(self, first: _Optional[int] = ..., last: _Optional[int] = ..., duplicate: bool = ...) -> None: ...
+    picked: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, first: _Optional[int] = ..., last: _Optional[int] = ..., duplicate: bool = ..., picked: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Conflict(_message.Message):
     __slots__ = ("broken_clause", "failed_member", "missed")
@@ -233,12 +247,14 @@ class Missed(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[StoredEvent, _Mapping]]] = ..., head: _Optional[int] = ..., truncated: bool = ...) -> None: ...
 
 class Declined(_message.Message):
-    __slots__ = ("limit", "rule", "abandoned", "past_deadline", "stale_receipt", "tag", "balance", "at_most", "position", "duplicate", "missing_amount")
+    __slots__ = ("limit", "rule", "abandoned", "past_deadline", "stale_receipt", "none_fits", "unusable_pool", "tag", "balance", "at_most", "position", "duplicate", "missing_amount")
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     RULE_FIELD_NUMBER: _ClassVar[int]
     ABANDONED_FIELD_NUMBER: _ClassVar[int]
     PAST_DEADLINE_FIELD_NUMBER: _ClassVar[int]
     STALE_RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    NONE_FITS_FIELD_NUMBER: _ClassVar[int]
+    UNUSABLE_POOL_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     BALANCE_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_FIELD_NUMBER: _ClassVar[int]
@@ -250,13 +266,35 @@ class Declined(_message.Message):
     abandoned: bool
     past_deadline: PastDeadline
     stale_receipt: str
+    none_fits: bool
+    unusable_pool: UnusablePool
     tag: str
     balance: int
     at_most: int
     position: int
     duplicate: bool
     missing_amount: bool
-    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., past_deadline: _Optional[_Union[PastDeadline, _Mapping]] = ..., stale_receipt: _Optional[str] = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ..., missing_amount: bool = ...) -> None: ...
+    def __init__(self, limit: _Optional[int] = ..., rule: _Optional[str] = ..., abandoned: bool = ..., past_deadline: _Optional[_Union[PastDeadline, _Mapping]] = ..., stale_receipt: _Optional[str] = ..., none_fits: bool = ..., unusable_pool: _Optional[_Union[UnusablePool, _Mapping]] = ..., tag: _Optional[str] = ..., balance: _Optional[int] = ..., at_most: _Optional[int] = ..., position: _Optional[int] = ..., duplicate: bool = ..., missing_amount: bool = ...) -> None: ...
+
+class UnusablePool(_message.Message):
+    __slots__ = ("pool", "problem")
+    class Problem(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        UNKNOWN_POOL: _ClassVar[UnusablePool.Problem]
+        ROWS_TOO_SHORT: _ClassVar[UnusablePool.Problem]
+        RULE_NOT_IN_FORCE: _ClassVar[UnusablePool.Problem]
+        TAG_NOT_COVERED: _ClassVar[UnusablePool.Problem]
+        EVENTS_NOT_COUNTED: _ClassVar[UnusablePool.Problem]
+    UNKNOWN_POOL: UnusablePool.Problem
+    ROWS_TOO_SHORT: UnusablePool.Problem
+    RULE_NOT_IN_FORCE: UnusablePool.Problem
+    TAG_NOT_COVERED: UnusablePool.Problem
+    EVENTS_NOT_COUNTED: UnusablePool.Problem
+    POOL_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_FIELD_NUMBER: _ClassVar[int]
+    pool: str
+    problem: UnusablePool.Problem
+    def __init__(self, pool: _Optional[str] = ..., problem: _Optional[_Union[UnusablePool.Problem, str]] = ...) -> None: ...
 
 class PastDeadline(_message.Message):
     __slots__ = ("not_after_millis", "timestamp_millis")
@@ -542,6 +580,38 @@ class BalancePage(_message.Message):
     last: bool
     applied_term: int
     def __init__(self, head: _Optional[int] = ..., rule: _Optional[_Union[Rule, _Mapping]] = ..., history: _Optional[str] = ..., tags: _Optional[_Iterable[str]] = ..., balances: _Optional[_Iterable[int]] = ..., positions: _Optional[_Iterable[int]] = ..., types: _Optional[_Iterable[int]] = ..., type_names: _Optional[_Iterable[str]] = ..., large_balances: _Optional[_Mapping[int, str]] = ..., last: bool = ..., applied_term: _Optional[int] = ...) -> None: ...
+
+class Pool(_message.Message):
+    __slots__ = ("name", "rule", "rows")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    RULE_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    rule: str
+    rows: _containers.RepeatedCompositeFieldContainer[PoolRow]
+    def __init__(self, name: _Optional[str] = ..., rule: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[PoolRow, _Mapping]]] = ...) -> None: ...
+
+class PoolRow(_message.Message):
+    __slots__ = ("tags",)
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    tags: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, tags: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class GetPoolRequest(_message.Message):
+    __slots__ = ("name", "at_least")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    at_least: int
+    def __init__(self, name: _Optional[str] = ..., at_least: _Optional[int] = ...) -> None: ...
+
+class PoolLookup(_message.Message):
+    __slots__ = ("head", "pool")
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    POOL_FIELD_NUMBER: _ClassVar[int]
+    head: int
+    pool: Pool
+    def __init__(self, head: _Optional[int] = ..., pool: _Optional[_Union[Pool, _Mapping]] = ...) -> None: ...
 
 class ViewReport(_message.Message):
     __slots__ = ("name", "version", "state", "position", "lag_events", "lag_millis", "instances", "parked", "problem")

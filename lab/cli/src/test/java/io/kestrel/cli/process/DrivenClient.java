@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import java.time.Duration;
@@ -45,9 +46,26 @@ final class DrivenClient implements AutoCloseable {
                         "data",
                         event.data().asText(),
                         "amounts",
-                        event.amounts()))
+                        event.amounts(),
+                        "perPicked",
+                        event.perPicked()))
                 .toList();
         return call("append").with("events", json).with("condition", List.of()).with("limits", List.of());
+    }
+
+    Command setPool(Pool pool) {
+        return call("setPool")
+                .with("name", pool.name())
+                .with("rule", pool.rule())
+                .with("rows", pool.rows());
+    }
+
+    Command removePool(String name) {
+        return call("removePool").with("name", name);
+    }
+
+    Command getPool(String name) {
+        return call("getPool").with("name", name);
     }
 
     Command abandon(String key) {

@@ -20,7 +20,11 @@ import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.InvalidRequestException;
+import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
+import io.kestrel.model.PoolChange;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -40,6 +44,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The Java client's runner. It takes the same commands as the others, but needs no process of its own. */
 @SuppressWarnings("NullAway.Init")
@@ -69,6 +74,19 @@ final class JavaRunner implements Runner {
                 json(
                         timed(command).abandon(command.get("key").asText()),
                         command.get("key").asText());
+            case "setPool" ->
+                change(
+                        command,
+                        new Pool(
+                                command.get("name").asText(),
+                                command.get("rule").asText(),
+                                each(command.get("rows"), row -> each(row, JsonNode::asText))));
+            case "removePool" -> change(command, null);
+            case "getPool" ->
+                client.admin()
+                        .pool(command.get("name").asText())
+                        .map(pool -> answer("pool").<JsonNode>setAll(JSON.<ObjectNode>valueToTree(pool)))
+                        .orElseGet(() -> answer("none"));
             case "read" -> read(command);
             case "sum" ->
                 answer("sum")
@@ -123,8 +141,17 @@ final class JavaRunner implements Runner {
             append = append.notAfter(
                     Instant.ofEpochMilli(command.get("notAfterMillis").asLong()));
         if (command.has("releaseAfterMillis")) append = append.followedBy(release(command));
+        if (command.get("pick") instanceof JsonNode pick)
+            append = append.picking(new Pick(
+                    each(pick.get("pools"), JsonNode::asText), pick.get("count").asInt()));
         if (command.has("key")) append = append.withKey(command.get("key").asText());
         return json(timed(command).append(append), append.key());
+    }
+
+    private JsonNode change(JsonNode command, @Nullable Pool pool) {
+        var change = new PoolChange(
+                command.get("name").asText(), pool, command.path("key").asText(Keys.next()));
+        return answer("changed").put("position", client.admin().change(change).value());
     }
 
     private JsonNode read(JsonNode command) {
@@ -234,7 +261,8 @@ final class JavaRunner implements Runner {
                         .put("first", committed.first().value())
                         .put("last", committed.last().value())
                         .put("cursor", committed.last().cursor())
-                        .put("duplicate", committed.duplicate());
+                        .put("duplicate", committed.duplicate())
+                        .set("picked", JSON.valueToTree(committed.picked()));
             case AppendResult.Conflict conflict -> {
                 var broken = (AppendResult.BrokenClause) conflict.cause();
                 yield answer("conflict")
@@ -260,7 +288,7 @@ final class JavaRunner implements Runner {
             case AppendResult.StaleReceipt _ -> "staleReceipt";
             case AppendResult.Abandoned _ -> "abandoned";
             case AppendResult.NoneFits _ -> "noneFits";
-            case AppendResult.UnusablePool _ -> "unusablePool";
+            case AppendResult.UnusablePool unusable -> unusable.problem().word();
         };
     }
 
@@ -281,7 +309,7 @@ final class JavaRunner implements Runner {
     }
 
     private static Event event(JsonNode json) {
-        return Event.of(
+        Event event = Event.of(
                         json.get("type").asText(),
                         each(json.get("tags"), JsonNode::asText),
                         Data.of(json.get("data").asText()))
@@ -289,6 +317,7 @@ final class JavaRunner implements Runner {
                         .propertyStream()
                         .collect(Collectors.toMap(
                                 Map.Entry::getKey, entry -> entry.getValue().asLong())));
+        return json.path("perPicked").asBoolean() ? event.forEachPicked() : event;
     }
 
     private static Map<String, String> metadata(JsonNode command) {

@@ -5,7 +5,7 @@ import io.kestrel.cli.process.ClientProxy.Fault;
 import io.kestrel.model.Event;
 
 /** A client leaves a node because it is silent, and not because a message is large. */
-abstract class SlowLinkScenarios extends ReadScenarios {
+abstract class SlowLinkScenarios extends PickScenarios {
     @Scenario
     void aLargeAppendOrReadOnASlowLinkIsNotSentAgain() {
         connect();
