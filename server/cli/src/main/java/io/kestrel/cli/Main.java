@@ -19,6 +19,7 @@ import io.kestrel.cli.remote.ConsumerCommand;
 import io.kestrel.cli.remote.FollowUpCommand;
 import io.kestrel.cli.remote.InitCommand;
 import io.kestrel.cli.remote.MemberCommand;
+import io.kestrel.cli.remote.PoolCommand;
 import io.kestrel.cli.remote.ReadCommand;
 import io.kestrel.cli.remote.RuleCommand;
 import io.kestrel.cli.remote.SalvageCommand;
@@ -86,6 +87,7 @@ public final class Main {
             StatusCommand.class,
             TopCommand.class,
             RuleCommand.class,
+            PoolCommand.class,
             FollowUpCommand.class,
             ConsumerCommand.class,
             MemberCommand.class,

@@ -27,16 +27,21 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
     static AnswerReport of(AppendResult answer, String key) {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         return switch (answer) {
-            case Committed(Position first, Position last, boolean duplicate, List<String> _) ->
+            case Committed(Position first, Position last, boolean duplicate, List<String> picked) ->
                 new AnswerReport(
                         ExitCode.OK,
                         "Committed at " + EventFormat.place(first)
-                                + (duplicate ? ", by an earlier append with this key." : "."),
-                        json.put("answer", "committed")
-                                .put("first", first.value())
-                                .put("last", last.value())
-                                .put("cursor", last.cursor())
-                                .put("duplicate", duplicate));
+                                + (duplicate ? ", by an earlier append with this key." : ".")
+                                + (picked.isEmpty()
+                                        ? ""
+                                        : " Picked " + EventFormat.printable(String.join(", ", picked)) + "."),
+                        withPicked(
+                                picked,
+                                json.put("answer", "committed")
+                                        .put("first", first.value())
+                                        .put("last", last.value())
+                                        .put("cursor", last.cursor())
+                                        .put("duplicate", duplicate)));
             case Conflict conflict
             when conflict.cause() instanceof BrokenClause(int clause, Position position) ->
                 new AnswerReport(
@@ -73,6 +78,11 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
                                 .put("field", invalid.field())
                                 .put("message", invalid.message()));
         };
+    }
+
+    private static ObjectNode withPicked(List<String> picked, ObjectNode json) {
+        if (!picked.isEmpty()) picked.forEach(json.putArray("picked")::add);
+        return json;
     }
 
     AnswerReport saying(int otherExitCode, String otherText) {

@@ -10,6 +10,7 @@ import io.kestrel.model.Data;
 import io.kestrel.model.Event;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pick;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Parameters;
           kestrel append SeatSold --tag seat:A2 --unless tag=seat:A2
           kestrel append CodeUsed --tag code:X --limit tag=code:X --at-most 10000
           kestrel append CardCharged --tag card:9 --amount card:9=2500
+          kestrel append SeatSold --tag fan:ada --pick 4 --pool gig
           kestrel append SeatHeld --tag seat:A3 --follow-up SeatReleased \\
             --follow-up-after 300 \\
             --follow-up-unless type=SeatPaid,type=SeatReleased,tag=seat:A3
@@ -99,6 +101,10 @@ public final class AppendCommand implements Callable<Integer> {
     @Nullable
     FollowUpOptions followUp;
 
+    @ArgGroup(exclusive = false)
+    @Nullable
+    PickOptions pick;
+
     @Option(
             names = {"-k", "--key"},
             paramLabel = "KEY",
@@ -110,6 +116,23 @@ public final class AppendCommand implements Callable<Integer> {
 
     @Mixin
     Output output = new Output();
+
+    static final class PickOptions {
+        @Option(
+                names = "--pick",
+                required = true,
+                paramLabel = "N",
+                description =
+                        "Take the best N free neighbours, and append the event and any follow-up for each, with its tag.")
+        int count;
+
+        @Option(
+                names = "--pool",
+                required = true,
+                paramLabel = "NAME",
+                description = "To pick from; repeat it, best first.")
+        List<String> pools = new ArrayList<>();
+    }
 
     static final class LimitOptions {
         @Option(
@@ -148,6 +171,7 @@ public final class AppendCommand implements Callable<Integer> {
         Event event = Event.of(type, tags, data.equals("-") ? Data.wrap(System.in.readAllBytes()) : Data.of(data))
                 .withMetadata(metadata)
                 .withAmounts(amounts());
+        if (pick != null) event = event.forEachPicked();
         if (unless.isEmpty() && (after != 0 || tolerate != 0)) {
             throw CommandFailure.invalid("--after and --tolerate mean nothing without --unless QUERY.");
         }
@@ -155,6 +179,7 @@ public final class AppendCommand implements Callable<Integer> {
                 .within(limits.stream().map(LimitOptions::toLimit).toList())
                 .withKey(key);
         if (followUp != null) append = append.followedBy(followUp.following(event));
+        if (pick != null) append = append.picking(new Pick(pick.pools, pick.count));
         if (notAfter != null) append = append.notAfter(notAfter.toInstant());
         try (KestrelClient client = connection.open(history.given)) {
             return AnswerReport.of(client.append(append.onlyIf(condition(history.position(client, after)))), key)

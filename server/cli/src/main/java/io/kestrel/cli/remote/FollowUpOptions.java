@@ -32,9 +32,9 @@ final class FollowUpOptions {
     String data = "";
 
     FollowUp following(Event event) {
+        Event later = Event.of(type, event.tags(), Data.of(data)).withAmounts(event.amounts());
         FollowUp followUp = FollowUp.after(
-                Duration.ofMillis(Math.round(afterSeconds * 1000)),
-                Event.of(type, event.tags(), Data.of(data)).withAmounts(event.amounts()));
+                Duration.ofMillis(Math.round(afterSeconds * 1000)), event.perPicked() ? later.forEachPicked() : later);
         return unless == null ? followUp : followUp.unless(unless);
     }
 }
