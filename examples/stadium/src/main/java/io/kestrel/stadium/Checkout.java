@@ -7,6 +7,7 @@ import io.kestrel.model.StoredEvent;
 import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Order;
 import io.kestrel.tickets.Refusal;
+import io.kestrel.tickets.Rules;
 import io.kestrel.tickets.TicketEvents;
 import io.kestrel.views.RunningView;
 import java.sql.SQLException;
@@ -39,6 +40,9 @@ final class Checkout {
     static final String TOO_MANY_TICKETS =
             "A fan may have at most %d tickets, over all shows.".formatted(Stadium.RULES.ticketsPerFan());
 
+    private static final Answer OF_ANOTHER_ORDER =
+            new Answer(Result.REFUSED, "That key belongs to another order. Nothing was bought.");
+
     private static final Duration WAIT_FOR_THE_VIEW = Duration.ofSeconds(10);
 
     private final BoxOffice boxOffice;
@@ -53,6 +57,38 @@ final class Checkout {
 
     Answer buy(Order order) throws InterruptedException {
         return answer(boxOffice.sell(order).join(), order, "Buy", sale -> bought(order, sale));
+    }
+
+    /** The store chooses the seats, so rivals for the best ones cause no retries. */
+    Answer buyBest(OrderForm form, String show) throws InterruptedException {
+        int count = form.checkedCount();
+        String fan = OrderForm.checkedFan(form.fan());
+        String promo = form.promoAt(show);
+        return switch (boxOffice
+                .sellBest(fan, show, count, promo, form.orderKey())
+                .join()) {
+            case AppendResult.Committed sale ->
+                bought(
+                        Order.of(
+                                fan,
+                                show,
+                                sale.picked().stream().map(TicketEvents::seatIn).toArray(String[]::new)),
+                        sale.last());
+            case AppendResult.Declined no -> {
+                String why = switch (Rules.refusal(no)) {
+                    case SEAT_TAKEN ->
+                        count == 1 ? "No seat is left." : "No row has " + count + " free seats together.";
+                    case FAN_LIMIT -> TOO_MANY_TICKETS;
+                    case PROMO_USED_UP -> "The code " + promo + " has too few uses left.";
+                    case ORDER_CLOSED -> "That order was turned down earlier.";
+                    case null -> "The store's rules or pools forbid this order.";
+                };
+                yield onceVisible(no.position(), Result.REFUSED, why + " Nothing was bought.");
+            }
+            case AppendResult.Invalid invalid
+            when invalid.kind() == AppendResult.Invalid.Kind.KEY_REUSED -> OF_ANOTHER_ORDER;
+            default -> unconfirmed("Best available");
+        };
     }
 
     /** The store frees the seats by itself, even if this application has died by then. */
@@ -111,8 +147,7 @@ final class Checkout {
             case Outcome.Accepted<Refusal> taken ->
                 onceTaken.at(taken.committed().last());
             case Outcome.Declined<Refusal> no -> refused(order, no);
-            case Outcome.KeyReused<Refusal> _ ->
-                new Answer(Result.REFUSED, "That key belongs to another order. Nothing was bought.");
+            case Outcome.KeyReused<Refusal> _ -> OF_ANOTHER_ORDER;
             case Outcome.Failed<Refusal> failed
             when failed.answer() instanceof AppendResult.Declined ->
                 new Answer(Result.REFUSED, "A rule that is set in the store forbids this order. Nothing was bought.");

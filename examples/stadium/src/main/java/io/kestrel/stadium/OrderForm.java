@@ -1,5 +1,6 @@
 package io.kestrel.stadium;
 
+import io.kestrel.model.Data;
 import io.kestrel.tickets.Order;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -8,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An order as the browser sends it. The log keeps what it is given for good, so everything is checked first.
  *
+ * @param count in place of {@code seats}, for the best that are free
  * @param key the browser makes one for each order, and sends it again if it got no answer
  */
 record OrderForm(
         @Nullable String fan,
         @Nullable List<String> seats,
+        int count,
         @Nullable String code,
         @Nullable String key) {
     /** More than a fan may have, so that it is the store that holds them to their limit. */
@@ -28,11 +31,24 @@ record OrderForm(
         for (String seat : seats) {
             if (!Stadium.has(seat)) throw new BadRequest("There is no seat " + seat + ".");
         }
-        Order order = Order.of(name, show, seats.stream().distinct().toArray(String[]::new))
-                .withKey("order-" + checkedKey(key));
-        if (code == null || code.isEmpty()) return order;
+        String orderKey = orderKey();
+        return new Order(name, show, seats.stream().distinct().toList(), promoAt(show), Data.EMPTY, orderKey);
+    }
+
+    int checkedCount() {
+        if (count < 1 || count > MOST_SEATS) throw new BadRequest("Ask for 1 to " + MOST_SEATS + " seats.");
+        return count;
+    }
+
+    String orderKey() {
+        return "order-" + checkedKey(key);
+    }
+
+    @Nullable
+    String promoAt(String show) {
+        if (code == null || code.isEmpty()) return null;
         if (!code.equals(Stadium.codeOf(show))) throw new BadRequest("This show has no code " + code + ".");
-        return order.withPromo(code);
+        return code;
     }
 
     static boolean isName(@Nullable String fan) {

@@ -2,8 +2,11 @@ package io.kestrel.stadium;
 
 import io.kestrel.tickets.Rules;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** What is on sale. */
 final class Stadium {
@@ -30,6 +33,19 @@ final class Stadium {
 
     static boolean has(String seat) {
         return SEATS.stream().anyMatch(each -> each.name().equals(seat));
+    }
+
+    /** The seats between two aisles, nearest to the floor first. */
+    static List<List<String>> rows() {
+        Map<String, List<String>> byRow = new LinkedHashMap<>();
+        for (Seat seat : SEATS)
+            byRow.computeIfAbsent(seat.name().substring(0, seat.name().indexOf('-')), _ -> new ArrayList<>())
+                    .add(seat.name());
+        return byRow.entrySet().stream()
+                .sorted(Comparator.comparingInt(
+                        row -> Integer.parseInt(row.getKey().substring(1))))
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** Each show has a promo code of its own, such as {@code EARLY-FRIDAY}. */

@@ -7,6 +7,7 @@ import io.kestrel.stadium.TicketsView.Ticket;
 import io.kestrel.tickets.BoxOffice;
 import io.kestrel.tickets.Checks;
 import io.kestrel.tickets.Rules;
+import io.kestrel.tickets.SeatMap;
 import io.kestrel.views.RunningView;
 import io.kestrel.views.ViewStatus;
 import java.io.IOException;
@@ -21,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The application. Orders go to the log, a view copies the sales into a table, and the page shows that table. */
 public final class TicketsApp implements AutoCloseable {
-    record OnSale(List<Seat> seats, List<String> shows, Rules rules) {}
+    record OnSale(List<Seat> seats, List<String> shows, Rules rules, boolean picks) {}
 
+    /** @param sold from the store's balances, so the map is right before a new view has read the log */
     record ShowState(
+            List<String> sold,
             List<Ticket> tickets,
             String code,
             Rush.Progress rush,
@@ -39,11 +42,13 @@ public final class TicketsApp implements AutoCloseable {
     private final WebServer web;
     private final RunningView view;
     private final List<Rush> rushes = new ArrayList<>();
+    private final List<SeatMap> maps = new ArrayList<>();
 
     /**
      * Listens on loopback, on a free port if {@code port} is 0. Close it before the client and the database.
      *
-     * @param ownsTheStore then it sets its rules there, for every client. In a store that others use, each order carries them as limits.
+     * @param ownsTheStore then it sets its rules and pools there. In a store that others use, each order carries the rules as
+     *     limits, and the buyer chooses the seats.
      */
     public TicketsApp(KestrelClient client, boolean ownsTheStore, DataSource database, int port) throws IOException {
         if (ownsTheStore) Stadium.RULES.setIn(client.admin());
@@ -60,7 +65,7 @@ public final class TicketsApp implements AutoCloseable {
         web.file("/standing.js", "standing.js", "text/javascript");
         web.file("/holds.js", "holds.js", "text/javascript");
         web.file("/style.css", "style.css", "text/css");
-        web.get("/api/stadium", () -> new OnSale(Stadium.SEATS, Stadium.SHOWS, Stadium.RULES));
+        web.get("/api/stadium", () -> new OnSale(Stadium.SEATS, Stadium.SHOWS, Stadium.RULES, ownsTheStore));
         for (String show : Stadium.SHOWS) {
             StandingRoom standing = new StandingRoom(client, show);
             web.post("/api/" + show + "/standing", StandingRoom.Form.class, standing::look);
@@ -68,7 +73,13 @@ public final class TicketsApp implements AutoCloseable {
             web.post("/api/" + show + "/standing/orders", StandingRoom.Form.class, standing::buy);
             Rush rush = new Rush(boxOffice, show);
             rushes.add(rush);
-            web.get("/api/" + show, () -> stateOf(show, rush));
+            SeatMap map = SeatMap.follow(client, show);
+            maps.add(map);
+            web.get("/api/" + show, () -> stateOf(show, map, rush));
+            if (ownsTheStore) {
+                client.admin().setPool(Rules.poolOf(show, Stadium.rows()));
+                web.post("/api/" + show + "/best", OrderForm.class, form -> checkout.buyBest(form, show));
+            }
             web.post("/api/" + show + "/orders", OrderForm.class, form -> checkout.buy(form.toOrder(show)));
             web.get("/api/" + show + "/holds", () -> holdsBySeat(show));
             web.post("/api/" + show + "/holds", OrderForm.class, form -> checkout.hold(form.toOrder(show)));
@@ -89,6 +100,7 @@ public final class TicketsApp implements AutoCloseable {
     public void close() {
         web.close();
         rushes.forEach(Rush::close);
+        maps.forEach(SeatMap::close);
         view.close();
     }
 
@@ -101,9 +113,10 @@ public final class TicketsApp implements AutoCloseable {
                         (one, _) -> one));
     }
 
-    private ShowState stateOf(String show, Rush rush) throws SQLException {
+    private ShowState stateOf(String show, SeatMap map, Rush rush) throws SQLException {
         ViewStatus status = view.status();
         return new ShowState(
+                map.soldSeats(),
                 TicketsView.ticketsFor(show, database),
                 Stadium.codeOf(show),
                 rush.progress(),

@@ -102,9 +102,7 @@ final class TicketsView {
                 .orElseThrow();
     }
 
-    /** The tag is {@code seat:friday/C4-12}. */
     private static String seatOf(StoredEvent step) {
-        String showAndSeat = step.tagValue("seat:");
-        return showAndSeat.substring(showAndSeat.indexOf('/') + 1);
+        return TicketEvents.seatIn(step.tagValue("seat:"));
     }
 }

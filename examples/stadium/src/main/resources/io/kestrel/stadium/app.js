@@ -26,6 +26,7 @@ const stadium = await call('stadium');
 export const show = stadium.shows.find(name => location.search === '?' + name) ?? stadium.shows[0];
 const circles = new Map(stadium.seats.map(seat => [seat.name, drawSeat(seat)]));
 let tickets = [];
+let soldSeats = new Set();
 
 // ---- The seat map
 
@@ -51,7 +52,7 @@ function paint() {
   const chosen = wanted();
   for (const [seat, circle] of circles) {
     const ticket = bySeat.get(seat);
-    const state = !ticket ? 'free' : ticket.fan === fan() ? 'mine' : ticket.withCode ? 'with-code' : 'sold';
+    const state = !ticket ? (soldSeats.has(seat) ? 'sold' : 'free') : ticket.fan === fan() ? 'mine' : ticket.withCode ? 'with-code' : 'sold';
     const classes = chosen.includes(seat) ? state + ' chosen' : state;
     if (circle.getAttribute('class') !== classes) circle.setAttribute('class', classes);
   }
@@ -71,8 +72,9 @@ const refresh = () => lastRefresh = lastRefresh.then(() => call(show)).then(disp
   showHealth('bad', failure instanceof TypeError || failure instanceof DOMException ? 'The application does not answer' : failure.message);
 });
 
-function display({ tickets: sold, code, rush, viewLag, viewProblem }) {
-  tickets = sold;
+function display({ sold, tickets: inTheView, code, rush, viewLag, viewProblem }) {
+  tickets = inTheView;
+  soldSeats = new Set(sold);
   paint();
   $('code').placeholder = code;
   $('rush').disabled = rush.running;
@@ -123,6 +125,16 @@ async function place(step) {
   return answer.result === 'HELD' ? { order: { ...order, key: answer.key }, position: answer.hold } : null;
 }
 
+async function buyBest() {
+  const { fan, code } = orderOnForm();
+  Object.assign($('answer'), { className: '', textContent: 'One moment ...' });
+  $('best').disabled = true;
+  const answer = await submit('best', { fan, code, count: Number($('count').value) });
+  await refresh();
+  $('best').disabled = false;
+  tell(answer);
+}
+
 const tell = ({ result, message }) => Object.assign($('answer'), { className: result.toLowerCase(), textContent: message });
 
 // The answer to a click can come before the second half of a double click, which must not count as another order.
@@ -142,6 +154,8 @@ $('order').onsubmit = event => {
   place('orders');
 };
 $('hold').onclick = () => place('holds').then(held => held && holds.keep(held));
+$('best').onclick = buyBest;
+$('picking').hidden = !stadium.picks;
 $('rush').onclick = () => call(show + '/rush', {}).then(refresh, refresh);
 
 // ---- Starting

@@ -20,6 +20,7 @@ import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
 import io.kestrel.model.NodeStatus;
+import io.kestrel.model.Pick;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -104,6 +105,17 @@ public final class BoxOffice {
     /** Takes the seats and the payment in one step. */
     public CompletableFuture<Outcome<Refusal>> sell(Order order) {
         return client.decide(take(order, TicketEvents.sold(order)));
+    }
+
+    /**
+     * Sells the best free neighbours of the show's {@linkplain Rules#poolOf pool}, in one call however many rivals want them. The
+     * rules must be set in the store. A resend with the same key is told the same seats.
+     */
+    public CompletableFuture<AppendResult> sellBest(
+            String fan, String show, int seats, @Nullable String promo, String key) {
+        return client.append(Append.of(TicketEvents.soldPerSeat(fan, show, promo))
+                .picking(Pick.of(seats, show))
+                .withKey(key));
     }
 
     /** What to keep of a step that has committed through this office, for the step after it. {@code last} may be a cursor. */

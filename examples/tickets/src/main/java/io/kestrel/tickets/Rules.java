@@ -2,6 +2,7 @@ package io.kestrel.tickets;
 
 import io.kestrel.client.Admin;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Rule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Rules(int ticketsPerFan, long usesPerPromo) {
     public static final Rules STANDARD = new Rules(6, 10_000);
 
-    private static final String SEAT_RULE = "one-holder-a-seat";
+    static final String SEAT_RULE = "one-holder-a-seat";
     private static final String FAN_RULE = "tickets-a-fan";
     private static final String PROMO_RULE = "uses-a-code";
 
@@ -30,8 +31,25 @@ public record Rules(int ticketsPerFan, long usesPerPromo) {
         forTheStore().forEach(admin::setRule);
     }
 
-    /** Null if the store declined it by a rule that is not one of these. */
-    static @Nullable Refusal refusal(AppendResult.Declined declined) {
+    /**
+     * What {@link BoxOffice#sellBest} chooses from, once these rules are set in the store.
+     *
+     * @param rows of seats that are named within the show, best first
+     */
+    public static Pool poolOf(String show, List<List<String>> rows) {
+        List<List<String>> tags = rows.stream()
+                .map(row -> row.stream()
+                        .map(seat -> TicketEvents.seatTag(show, seat))
+                        .toList())
+                .toList();
+        return new Pool(show, SEAT_RULE, tags);
+    }
+
+    /** Null if the store declined it by a rule that is not one of these, or for want of a pool. */
+    public static @Nullable Refusal refusal(AppendResult.Declined declined) {
+        if (declined.reason() instanceof AppendResult.NoneFits) return Refusal.SEAT_TAKEN;
+        if (declined.reason() instanceof AppendResult.UnusablePool unusable)
+            return unusable.problem() == AppendResult.UnusablePool.Problem.ROWS_TOO_SHORT ? Refusal.SEAT_TAKEN : null;
         if (!(declined.reason() instanceof AppendResult.BrokenRule broken)) return Refusal.ORDER_CLOSED;
         return switch (broken.rule()) {
             case SEAT_RULE -> Refusal.SEAT_TAKEN;

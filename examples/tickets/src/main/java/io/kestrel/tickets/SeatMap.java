@@ -1,12 +1,16 @@
 package io.kestrel.tickets;
 
+import io.kestrel.client.Balances;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.Subscription;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Delivery;
 import io.kestrel.model.Position;
 import io.kestrel.model.StoredEvent;
+import io.kestrel.model.TagBalance;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,29 +34,52 @@ public final class SeatMap implements AutoCloseable {
         this.show = show;
     }
 
-    /** A map that keeps itself up to date until it is closed. */
+    /** A map that keeps itself up to date until it is closed. If the store has the rule on seats, it begins with their balances. */
     public static SeatMap follow(KestrelClient client, String show) {
         SeatMap map = new SeatMap(show);
-        map.subscription = client.subscribe(TicketEvents.ofShow(show), Position.START);
+        if (client.admin().rules().stream().anyMatch(rule -> rule.name().equals(Rules.SEAT_RULE))) map.load(client);
+        map.subscription = client.subscribe(TicketEvents.ofShow(show), map.through());
         map.subscription.forEach(map::apply).whenComplete((closed, failure) -> map.stop(failure));
         return map;
+    }
+
+    private synchronized void load(KestrelClient client) {
+        var seats = new BalanceQuery(Rules.SEAT_RULE, TicketEvents.seatTag(show, ""), TicketEvents.STEPS);
+        try (Balances balances = client.balances(seats)) {
+            for (TagBalance seat : balances) {
+                if (seat.newest() != null) note(seat.tag(), seat.newest().type());
+            }
+            through = balances.head();
+        }
     }
 
     public synchronized void apply(Delivery delivery) {
         for (StoredEvent stored : delivery.events()) {
             String seat = TicketEvents.tag(stored.event(), TicketEvents.SEAT);
-            if (seat == null || !TicketEvents.STEPS.contains(stored.event().type())) continue;
-            State state = switch (stored.event().type()) {
-                case TicketEvents.HELD -> State.HELD;
-                case TicketEvents.PAID, TicketEvents.SOLD -> State.SOLD;
-                default -> State.FREE;
-            };
-            State before = state == State.FREE ? taken.remove(seat) : taken.put(seat, state);
-            if (before != null) counts[before.ordinal()]--;
-            counts[state.ordinal()]++;
+            if (seat != null && TicketEvents.STEPS.contains(stored.event().type()))
+                note(seat, stored.event().type());
         }
         through = delivery.through();
         notifyAll();
+    }
+
+    private void note(String seat, String step) {
+        State state = switch (step) {
+            case TicketEvents.HELD -> State.HELD;
+            case TicketEvents.PAID, TicketEvents.SOLD -> State.SOLD;
+            default -> State.FREE;
+        };
+        State before = state == State.FREE ? taken.remove(seat) : taken.put(seat, state);
+        if (before != null) counts[before.ordinal()]--;
+        counts[state.ordinal()]++;
+    }
+
+    /** Named within the show. */
+    public synchronized List<String> soldSeats() {
+        return taken.entrySet().stream()
+                .filter(seat -> seat.getValue() == State.SOLD)
+                .map(seat -> TicketEvents.seatIn(seat.getKey()))
+                .toList();
     }
 
     public synchronized State stateOf(String seat) {

@@ -46,6 +46,18 @@ public final class TicketEvents {
         return forEachSeat(SOLD, order);
     }
 
+    /** The store repeats it for each seat that it picks, and adds that seat's tag. */
+    static Event soldPerSeat(String fan, String show, @Nullable String promo) {
+        List<String> tags =
+                promo == null ? List.of(FAN + fan, SHOW + show) : List.of(FAN + fan, SHOW + show, PROMO + promo);
+        return Event.of(SOLD, tags, Data.EMPTY).forEachPicked();
+    }
+
+    /** The name within its show of the seat with this tag. */
+    public static String seatIn(String tag) {
+        return tag.substring(tag.indexOf('/') + 1);
+    }
+
     public static List<Event> released(Order order) {
         return forEachSeat(RELEASED, order);
     }

@@ -111,6 +111,27 @@ class TicketsAppTest extends RealProcessTest {
     }
 
     @Test
+    void bestAvailableSellsNeighboursAroundASoldSeat() throws IOException {
+        Browser browser = closedAfterwards(new Browser());
+        browser.open(startApp("").url());
+        browser.awaitText("#health", "up to date");
+        browser.type("#wanted", "A1-3");
+        assertThat(buy(browser)).isEqualTo("You bought A1-3.");
+
+        browser.type("#count", "3");
+        browser.click("#best");
+        browser.awaitText("#answer", "You bought A1-4, A1-5, A1-6");
+        assertThat(browser.texts("circle.mine")).hasSize(4);
+        browser.saveScreenshot("tickets-best");
+        browser.click("#best");
+        browser.awaitText("#answer", "at most 6 tickets");
+        browser.type("#count", "20");
+        browser.click("#best");
+        browser.awaitText("#answer", "No row has 20 free seats together");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
     void aHoldCountsDownAndFreesItsSeatUnlessItIsPaidFor() throws IOException {
         Browser browser = openTheShop();
 

@@ -211,7 +211,7 @@ class TicketsOnAClusterTest {
     }
 
     @Test
-    void withTheRulesInTheStoreAHoldIsABareAppend() {
+    void withTheRulesInTheStoreAHoldIsABareAppend() throws InterruptedException {
         RULES.setIn(client.admin());
         try (KestrelClient server =
                 KestrelClient.builder(cluster.addressList()).timeout(PATIENCE).build()) {
@@ -237,6 +237,16 @@ class TicketsOnAClusterTest {
             assertThat(office.hold(Order.of(fan(-2), show, "A1")).join()).isInstanceOf(Accepted.class);
             assertThat(office.pay(hold).join()).as("no rule would stop it").isInstanceOf(Conflict.class);
             assertThat(server.stats().reads()).isZero();
+
+            assertThat(office.sell(Order.of(fan(-3), show, "A2")).join()).isInstanceOf(Accepted.class);
+            try (SeatMap map = SeatMap.follow(server, show)) {
+                assertThat(List.of(map.stateOf("A1"), map.stateOf("A2"), map.stateOf("A3")))
+                        .as("from the balances, with no wait for a delivery")
+                        .containsExactly(SeatMap.State.HELD, SeatMap.State.SOLD, SeatMap.State.FREE);
+                assertThat(office.sell(Order.of(fan(-3), show, "A3")).join()).isInstanceOf(Accepted.class);
+                assertThat(map.awaitThrough(server.lastSeen(), PATIENCE)).isTrue();
+                assertThat(map.soldSeats()).containsExactlyInAnyOrder("A2", "A3");
+            }
         } finally {
             RULES.forTheStore().forEach(rule -> client.admin().removeRule(rule.name()));
         }
