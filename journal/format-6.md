@@ -9,9 +9,9 @@ This outline keeps them out of each other's way. A part that is not built by the
 | Elapsed time | The rows `f` 6, `f` 7 and `e` (`DelayRow`). Due rows and consumers' delays are keyed by it. | Built |
 | Declined and retried follow-ups | The rows `f` 3, `f` 4 and `f` 5 (`DeclinedRows`) | Built |
 | Cursors | Nothing in the log: a history's id holds its base | Built |
-| Pools | Rows that begin with `p` | Planned |
-| What was picked | An `AppendPart`, flag 4 | Planned |
-| "None fits", and other refusals of a pick | Reasons 5, 6 and 7 of a closed key | Planned |
+| Pools | Rows that begin with `p` | Built |
+| What was picked | An `AppendPart`, flag 4 | Built |
+| "None fits", and other refusals of a pick | Reasons 5 and 6 of a closed key | Built |
 | Erasures | Rows that begin with `x` | Planned |
 | The salt | 16 bytes at the start of the private section, in a batch whose header says 6 | Built |
 
@@ -29,17 +29,15 @@ First bytes of row keys that are taken: `c` (consumers), `e`, `f`, `p` and `x`.
 
 ## Pools and picks
 
-    'p' 'd' name                  generation, rule, rows, tags          the pool, which points at one generation
-    'p' 'g' generation:8 page:4   rows of tags, about 64 KiB a page     a long row goes on in the next page
+    'p'                        1                             there once any pool has been set
+    'p' 'd' name               stamp:16 bytes:4 places:4     the pool's header
+    'p' 'g' stamp:16 page:1    64 KiB of a kestrel.v1.Pool
 
-A pool may have 200,000 tags, and a control record at most 128 KiB, so it is paged. Pages are written first and the pool's own row last. So a change of
-leader half way leaves the old pool whole, and pages that nothing points at, which the next leader removes. The generation is a counter in a row.
+    picked = poolCount pool* tagCount tag*
 
-    picked = requestDigest:16 tagCount tag*
-
-What commits is an ordinary append. But its key's content is the request as it was sent, which the stored events no longer show, and a resend must get the same
-`picked` after the pool has gone. So the part holds a digest of the request and the picked tags. It must leave data and metadata out, and compare those with the stored
-events as today: a digest of them would outlive an erasure. Deriving the tags from the events was the other option. It fails when an event that is not `perPicked` carries a pool's tag.
+A pool has at most 8 MiB and commits in one batch, so no change of leader leaves half of one. The part has no digest of the request: a resend is expanded with the stored
+tags and compared with the stored events, as any other. So nothing in it outlives an erasure. An export has the part in words, but pools as sealed rows, like consumers.
+See [picks](picks.md).
 
 ## Erasures
 

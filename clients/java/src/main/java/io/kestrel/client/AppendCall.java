@@ -14,6 +14,7 @@ import io.kestrel.model.Group;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Pick;
 import io.kestrel.protocol.CallOrder;
 import io.kestrel.protocol.direct.Answer;
 import io.kestrel.protocol.direct.RequestsMessage;
@@ -145,6 +146,9 @@ final class AppendCall extends Call<List<AppendResult>> {
         if (mode == TagOrder.Mode.IN_ORDER) return;
         List<Limit> limits = request.members().get(0).limits();
         for (int i = 0; i < limits.size(); i++) addTag(limits.get(i), tags);
+        // A crowd on a pool is held back like one on a limit. If a tag has the same name, they only share a line.
+        Pick pick = request.members().get(0).extras().pick();
+        if (pick != null && !pick.pools().isEmpty()) tags.add(pick.pools().get(0));
     }
 
     @Override

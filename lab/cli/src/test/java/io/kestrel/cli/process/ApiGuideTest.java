@@ -9,19 +9,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each request in docs/api.md gets the answer that is printed below it. */
+/** Each request in these guides gets the answer that is printed below it. */
 class ApiGuideTest extends RealProcessTest {
     private static final Pattern EXAMPLE =
             Pattern.compile("curl (?:-X (\\w+) )?localhost:50052(\\S+) -d '([^']+)'\\s+(\\S+)");
 
-    @Test
-    void theRequestsAreAnsweredAsShown() throws IOException {
-        List<MatchResult> examples = EXAMPLE.matcher(Files.readString(Path.of("../../docs/api.md")))
+    @ParameterizedTest
+    @CsvSource({"api.md, 4", "picks.md, 3"})
+    void theRequestsAreAnsweredAsShown(String guide, int leastRequests) throws IOException {
+        List<MatchResult> examples = EXAMPLE.matcher(Files.readString(Path.of("../../docs", guide)))
                 .results()
                 .toList();
-        assertThat(examples).hasSizeGreaterThan(3);
+        assertThat(examples).hasSizeGreaterThanOrEqualTo(leastRequests);
         start(1);
 
         for (MatchResult example : examples) {

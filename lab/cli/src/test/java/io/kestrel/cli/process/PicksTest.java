@@ -3,6 +3,7 @@ package io.kestrel.cli.process;
 import static io.kestrel.cli.process.RulesTest.assertHas;
 import static io.kestrel.cli.process.RulesTest.expect;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.cli.local.ClusterOptions;
@@ -20,6 +21,7 @@ import io.kestrel.model.Pick;
 import io.kestrel.model.Pool;
 import io.kestrel.model.Position;
 import io.kestrel.model.Rule;
+import io.kestrel.model.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,6 +136,25 @@ class PicksTest extends RealProcessTest {
         assertThat(client.admin().pool("stadium")).contains(small);
         assertThat(committed(client.append(hold("fan:cy", 2, "stadium"))).picked())
                 .isEqualTo(small.rows().getFirst());
+    }
+
+    /** Together these would take half of its heap. */
+    @Test
+    void aSmallNodeServesMorePoolsThanItCanHold() {
+        start(options(1).customise(spec -> spec.plusJvmFlags("-Xmx96m", "-XX:+ExitOnOutOfMemoryError")));
+        KestrelClient client = client();
+        client.admin().setRule(ONE_A_SEAT);
+        int shows = 16;
+        for (int show = 0; show < shows; show++) client.admin().setPool(hall("gig" + show, 600, 50, "seat:" + show + "/"));
+
+        for (int seat = 0; seat < 2; seat++) {
+            for (int show = 0; show < shows; show++)
+                assertThat(committed(client.append(hold("fan:ada", 1, "gig" + show))).picked())
+                        .containsExactly("seat:" + show + "/0-" + seat);
+        }
+        assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(3)).admin().setPool(hall("huge", 4000, 50, "seat:")))
+                .isInstanceOf(UnavailableException.class);
+        committed(client.append(hold("fan:ada", 1, "gig0")));
     }
 
     @ParameterizedTest

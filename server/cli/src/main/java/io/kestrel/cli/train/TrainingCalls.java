@@ -13,6 +13,8 @@ import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
@@ -31,16 +33,31 @@ final class TrainingCalls {
     static final List<Rule> RULES = List.of(
             Rule.onPrefix("bins", "bin:", 3, "Stored").less("Picked"),
             Rule.onPrefix("lots", "lot:", 500, "Stored", "Reserved").less("Picked", "Cancelled"),
+            Rule.onPrefix("shelves", "shelf:", 1, "Shelved").less("Unshelved"),
             Rule.onTag("dock", "dock:0", 1 << 30, "Stored"),
             Rule.onPrefix("silos", "silo:", Limit.UNBOUNDED, "Filled")
                     .less("Drawn")
                     .summing());
 
+    private static final int RACKS = 6;
     private static final int AISLES = 300;
     private static final int ITEMS = 200_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private Append earlier = Append.of(Event.of("Opened"));
+
+    static List<Pool> pools() {
+        List<Pool> pools = new ArrayList<>();
+        for (int rack = 0; rack < RACKS; rack++) {
+            List<List<String>> rows = new ArrayList<>();
+            for (int shelf = 0; shelf < 300 * (rack + 1); shelf++) {
+                if (shelf % 30 == 0) rows.add(new ArrayList<>());
+                rows.getLast().add("shelf:" + rack + "/" + shelf);
+            }
+            pools.add(new Pool("rack-" + rack, "shelves", rows));
+        }
+        return pools;
+    }
 
     static Query subscription(int number) {
         return number % 8 == 0
@@ -59,6 +76,7 @@ final class TrainingCalls {
         int choice = any(100);
         if (choice < 4) return client.decide(weigh("silo:" + (any(2) == 0 ? wave : 1000 + any(2000)), lot));
         if (choice < 6) return client.append(lend(item));
+        if (choice < 10) return client.append(remember(shelve(item, wave)));
         if (choice < 20) return client.append(remember(Append.of(events("Counted", item))));
         if (choice < 40)
             return client.decide(
@@ -126,6 +144,15 @@ final class TrainingCalls {
     private Append lend(String item) {
         FollowUp recall = FollowUp.after(Duration.ofMillis(any(8) == 0 ? 1 + any(900) : 300), events("Recalled", item));
         return Append.of(events("Lent", item)).followedBy(recall.unless(Query.tagged(item)));
+    }
+
+    /** Most stay, so the racks fill up. */
+    private Append shelve(String item, int wave) {
+        Append append = Append.of(Event.of("Shelved", item, "aisle:" + any(AISLES)).withData("x".repeat(any(400))).forEachPicked())
+                .picking(Pick.of(1 + any(4), "rack-" + wave % RACKS));
+        return any(3) == 0
+                ? append.followedBy(FollowUp.after(Duration.ofMillis(300), Event.of("Unshelved").forEachPicked()))
+                : append;
     }
 
     /** A decision that really is serial. */

@@ -60,6 +60,7 @@ final class TrainingLoad implements AutoCloseable {
                 .timeout(SETUP_TIMEOUT)
                 .build()) {
             TrainingCalls.RULES.forEach(admin.admin()::setRule);
+            TrainingCalls.pools().forEach(admin.admin()::setPool);
         }
     }
 

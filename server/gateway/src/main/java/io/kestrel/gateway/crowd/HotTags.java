@@ -2,18 +2,19 @@ package io.kestrel.gateway.crowd;
 
 import io.kestrel.model.RuleSet;
 import io.kestrel.sequencer.flat.FlatGroup;
+import io.kestrel.sequencer.flat.FlatPick;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the tags whose balance many appends depend on just now, from a sample. A tag that they merely carry is not hot. Nor is one
  * that they race for under a plain condition: the leader gives those turns, and a line here would keep a rival from taking its own.
  *
- * <p>A tag is known by its hash. Two that were taken for one would only share a line.
+ * <p>A tag is known by its hash. Two that were taken for one would only share a line. The first pool of a pick
+ * counts as such a tag.
  */
 final class HotTags {
-    static final int NONE = -1;
-
     private static final int ONE_IN = 16;
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int HOT_SAMPLES = 8;
@@ -40,6 +41,7 @@ final class HotTags {
     }
 
     static boolean carries(FlatGroup group, int tagHash) {
+        if (group.pick() instanceof FlatPick pick && pick.hashOfFirstPool() == tagHash) return true;
         int event = group.firstEvent(0);
         for (int seen = 0; seen < eventsSeen(group); seen++, event = group.next(event)) {
             for (int number = 0; number < group.tags(event); number++) {
@@ -49,21 +51,23 @@ final class HotTags {
         return false;
     }
 
-    /** Counts a sampled append. Returns the place of a tag that has just become hot by it, or {@link #NONE}. */
-    synchronized int count(FlatGroup group, RuleSet rules, long nowNanos) {
+    /** Counts a sampled append. Returns the hash of a tag that has just become hot by it. */
+    synchronized OptionalInt count(FlatGroup group, RuleSet rules, long nowNanos) {
         if (nowNanos - periodBeganNanos > PERIOD_NANOS) {
             Arrays.fill(samples, 0);
             periodBeganNanos = nowNanos;
         }
         sampled++;
+        if (group.pick() instanceof FlatPick pick && isFrequent(pick.hashOfFirstPool()))
+            return OptionalInt.of(pick.hashOfFirstPool());
         int event = group.firstEvent(0);
         for (int seen = 0; seen < eventsSeen(group); seen++, event = group.next(event)) {
             for (int number = 0; number < group.tags(event); number++) {
                 int tag = group.tag(event, number);
-                if (isFrequent(group.hash(tag)) && dependsOn(group, tag, rules)) return tag;
+                if (isFrequent(group.hash(tag)) && dependsOn(group, tag, rules)) return OptionalInt.of(group.hash(tag));
             }
         }
-        return NONE;
+        return OptionalInt.empty();
     }
 
     /** True once in so many samples, so that a tag which is merely popular is seldom looked into. */

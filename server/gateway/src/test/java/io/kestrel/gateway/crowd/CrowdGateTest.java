@@ -10,6 +10,7 @@ import io.kestrel.model.Condition;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pick;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
@@ -85,6 +86,13 @@ class CrowdGateTest implements CrowdGate.Host {
         rules = rules.with(Rule.onPrefix("uses", "promo:", 10, "Sold"));
 
         crowd(10_000, append -> append);
+
+        assertThat(inFlight).hasSizeLessThan(FIRST_WINDOW + UNTIL_FOUND);
+    }
+
+    @Test
+    void soIsAPool() {
+        crowd(10_000, append -> Append.of(append.events().getFirst().forEachPicked()).withKey(append.key()).picking(Pick.of(2, "gig")));
 
         assertThat(inFlight).hasSizeLessThan(FIRST_WINDOW + UNTIL_FOUND);
     }

@@ -57,6 +57,11 @@ public final class FlatPick {
         return want.pick.pools();
     }
 
+    /** A {@link NameHash}. Picks that begin with the same pool are rivals. */
+    public int hashOfFirstPool() {
+        return NameHash.of(pools().getFirst());
+    }
+
     public boolean repeats(int event) {
         return repeated.places.get(event);
     }
