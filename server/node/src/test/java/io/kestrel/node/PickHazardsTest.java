@@ -30,7 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a pick must not rest on, one hazard at a time. {@code PickSimulationTest} has them all together. */
 class PickHazardsTest {
-    private static final Rule ONE_A_SEAT = Rule.onPrefix("one-a-seat", "seat:", 1, "Held").less("Released");
+    private static final Rule ONE_A_SEAT =
+            Rule.onPrefix("one-a-seat", "seat:", 1, "Held").less("Released");
     private static final Pool GIG = new Pool("gig", "one-a-seat", List.of(List.of("seat:A1", "seat:A2")));
 
     private ScriptedNode node;
@@ -38,7 +39,10 @@ class PickHazardsTest {
     @BeforeEach
     void start(@TempDir Path folder) {
         node = new ScriptedNode(folder).committingAtOnce();
-        node.node.administration().changeRule(RuleChange.set(ONE_A_SEAT), caller()).join();
+        node.node
+                .administration()
+                .changeRule(RuleChange.set(ONE_A_SEAT), caller())
+                .join();
     }
 
     @AfterEach
@@ -52,7 +56,8 @@ class PickHazardsTest {
 
         assertThatThrownBy(() -> set(GIG)).hasMessageContaining("upgraded first");
         assertThat(node.send(pick(1)).join())
-                .isInstanceOfSatisfying(Refused.class, refused -> assertThat(refused.reason()).contains("upgraded first"));
+                .isInstanceOfSatisfying(
+                        Refused.class, refused -> assertThat(refused.reason()).contains("upgraded first"));
     }
 
     @Test
@@ -81,21 +86,37 @@ class PickHazardsTest {
         node.node.state().indexer().hold(false);
 
         assertThat(first.join()).isInstanceOf(Declined.class);
-        assertThat(second.join()).isInstanceOfSatisfying(Committed.class, sale -> assertThat(sale.picked()).hasSize(2));
+        assertThat(second.join())
+                .isInstanceOfSatisfying(
+                        Committed.class, sale -> assertThat(sale.picked()).hasSize(2));
     }
 
     @Test
     void aPoolThatIsReplacedLeavesNoRowsBehind() {
         node.node.state().indexer().hold(true);
         for (int seats : List.of(20_000, 9_000, 30_000))
-            set(new Pool("gig", "one-a-seat", List.of(IntStream.range(0, seats).mapToObj(seat -> "seat:" + seat).toList())));
+            set(new Pool(
+                    "gig",
+                    "one-a-seat",
+                    List.of(IntStream.range(0, seats)
+                            .mapToObj(seat -> "seat:" + seat)
+                            .toList())));
         node.node.state().indexer().hold(false);
         assertThat(node.commit(pick(1)).picked()).containsExactly("seat:0");
 
-        node.node.administration().changePool(PoolChange.remove("gig"), caller()).join();
+        node.node
+                .administration()
+                .changePool(PoolChange.remove("gig"), caller())
+                .join();
 
-        assertThat(node.node.administration().pool("gig", Consistency.FRESH, caller()).join().pool()).isNull();
-        assertThat(node.node.state().indexed().view().rows(new byte[] {'p', 0}, new byte[] {'q'}, 10)).isEmpty();
+        assertThat(node.node
+                        .administration()
+                        .pool("gig", Consistency.FRESH, caller())
+                        .join()
+                        .pool())
+                .isNull();
+        assertThat(node.node.state().indexed().view().rows(new byte[] {'p', 0}, new byte[] {'q'}, 10))
+                .isEmpty();
     }
 
     private void set(Pool pool) {

@@ -145,14 +145,17 @@ class PicksTest extends RealProcessTest {
         KestrelClient client = client();
         client.admin().setRule(ONE_A_SEAT);
         int shows = 16;
-        for (int show = 0; show < shows; show++) client.admin().setPool(hall("gig" + show, 600, 50, "seat:" + show + "/"));
+        for (int show = 0; show < shows; show++)
+            client.admin().setPool(hall("gig" + show, 600, 50, "seat:" + show + "/"));
 
         for (int seat = 0; seat < 2; seat++) {
             for (int show = 0; show < shows; show++)
-                assertThat(committed(client.append(hold("fan:ada", 1, "gig" + show))).picked())
+                assertThat(committed(client.append(hold("fan:ada", 1, "gig" + show)))
+                                .picked())
                         .containsExactly("seat:" + show + "/0-" + seat);
         }
-        assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(3)).admin().setPool(hall("huge", 4000, 50, "seat:")))
+        assertThatThrownBy(() ->
+                        client.withTimeout(Duration.ofSeconds(3)).admin().setPool(hall("huge", 4000, 50, "seat:")))
                 .isInstanceOf(UnavailableException.class);
         committed(client.append(hold("fan:ada", 1, "gig0")));
     }

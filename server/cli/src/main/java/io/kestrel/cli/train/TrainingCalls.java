@@ -148,10 +148,13 @@ final class TrainingCalls {
 
     /** Most stay, so the racks fill up. */
     private Append shelve(String item, int wave) {
-        Append append = Append.of(Event.of("Shelved", item, "aisle:" + any(AISLES)).withData("x".repeat(any(400))).forEachPicked())
+        Append append = Append.of(Event.of("Shelved", item, "aisle:" + any(AISLES))
+                        .withData("x".repeat(any(400)))
+                        .forEachPicked())
                 .picking(Pick.of(1 + any(4), "rack-" + wave % RACKS));
         return any(3) == 0
-                ? append.followedBy(FollowUp.after(Duration.ofMillis(300), Event.of("Unshelved").forEachPicked()))
+                ? append.followedBy(FollowUp.after(
+                        Duration.ofMillis(300), Event.of("Unshelved").forEachPicked()))
                 : append;
     }
 

@@ -61,7 +61,8 @@ public final class CrowdGate {
     }
 
     public CompletableFuture<List<AppendResult>> append(FlatGroup group, Caller caller) {
-        if (HotTags.isSampled(group)) hotTags.count(group, host.rules(), host.nanoTime()).ifPresent(this::open);
+        if (HotTags.isSampled(group))
+            hotTags.count(group, host.rules(), host.nanoTime()).ifPresent(this::open);
         TagLine line = lineOf(group, caller.order());
         return line == null ? host.append(group, caller) : new Passage(line, group, caller).begin();
     }

@@ -92,7 +92,11 @@ class CrowdGateTest implements CrowdGate.Host {
 
     @Test
     void soIsAPool() {
-        crowd(10_000, append -> Append.of(append.events().getFirst().forEachPicked()).withKey(append.key()).picking(Pick.of(2, "gig")));
+        crowd(
+                10_000,
+                append -> Append.of(append.events().getFirst().forEachPicked())
+                        .withKey(append.key())
+                        .picking(Pick.of(2, "gig")));
 
         assertThat(inFlight).hasSizeLessThan(FIRST_WINDOW + UNTIL_FOUND);
     }

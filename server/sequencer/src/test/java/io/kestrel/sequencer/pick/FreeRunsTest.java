@@ -18,7 +18,8 @@ class FreeRunsTest {
 
         for (int step = 0; step < 2000; step++) {
             int count = 1 + random.nextInt(random.nextBoolean() ? 6 : Math.min(places, 300) + 1);
-            assertThat(runs.has(count) ? runs.first(count) : -1).isEqualTo(new String(plain).indexOf(".".repeat(count)));
+            assertThat(runs.has(count) ? runs.first(count) : -1)
+                    .isEqualTo(new String(plain).indexOf(".".repeat(count)));
 
             boolean isFree = random.nextInt(3) == 0;
             int from = random.nextInt(places);

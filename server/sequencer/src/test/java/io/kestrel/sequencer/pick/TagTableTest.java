@@ -30,7 +30,9 @@ class TagTableTest {
             int sought = hash(random);
             List<Entry> found = new ArrayList<>();
             table.visit(sought, (pool, place) -> found.add(new Entry(sought, pool, place)));
-            assertThat(found).containsExactlyInAnyOrderElementsOf(plain.stream().filter(entry -> entry.hash == sought).toList());
+            assertThat(found)
+                    .containsExactlyInAnyOrderElementsOf(
+                            plain.stream().filter(entry -> entry.hash == sought).toList());
             assertThat(table.has(sought)).isEqualTo(!found.isEmpty());
         }
     }
