@@ -234,6 +234,11 @@ public interface Consensus extends AutoCloseable {
         return List.of();
     }
 
+    /** Whether this voter is much slower than a majority, or has lately been. Cheap enough to ask for every answer. */
+    default boolean isSlow() {
+        return false;
+    }
+
     /** Figures for operators, as JSON-like values. */
     Map<String, Object> details();
 

@@ -162,7 +162,9 @@ final class ConsensusTicker implements RaftHost {
                 if (running != null) supervise(running);
                 else if (historySaved) files.start(this::startRaft);
                 else historySearch.tick(bootstrap, files);
+                long dueNanos = System.nanoTime() + PauseAwareClock.TICK.toNanos();
                 LockSupport.parkNanos(PauseAwareClock.TICK.toNanos());
+                if (running != null) driver.compareVoters(running, Math.max(0, System.nanoTime() - dueNanos));
             }
         } catch (RuntimeException | Error e) {
             onFatal(e);
@@ -274,6 +276,7 @@ final class ConsensusTicker implements RaftHost {
                         ConsensusServices.RESTORE_IDS,
                         ConsensusServices.HEARTBEAT,
                         ConsensusServices.SPARE_OFFER,
+                        ConsensusServices.VITALS,
                         ConsensusServices.MEMBERSHIP)
                 .forEach(context.network()::stopServing);
         context.network().onControlLaneClosed(_ -> {});

@@ -44,6 +44,7 @@ final class CoreDriver {
     private final long startedMillis = System.currentTimeMillis();
     private final List<CompletableFuture<Completion>> changes = new CopyOnWriteArrayList<>();
     private volatile @Nullable PeerStatus lastCaller;
+    private volatile @Nullable VitalsExchange vitals;
 
     /** Null until Raft has started. Only steps touch it. */
     private @Nullable VoterCore core;
@@ -76,6 +77,11 @@ final class CoreDriver {
     }
 
     void start(Raft raft, CommitListener listener) {
+        var node = new RunningNode(
+                context, listener, steps, this::profile, () -> slowReport().diagnosis());
+        var exchange = new VitalsExchange(context, node::zoneOf, node::isInLeaderZone);
+        exchange.serve();
+        vitals = exchange;
         var env = new Environment(
                 context.id(),
                 context.options().electionTimeout().toNanos(),
@@ -83,7 +89,7 @@ final class CoreDriver {
                 context.self().rejoin(),
                 new RaftAdapter(raft, steps, context.pool(), onFatal),
                 transport,
-                new RunningNode(context, listener, steps, this::profile));
+                node);
         var started = new VoterCore(env, poller);
         steps.run(() -> core = started);
         context.network().serveWithinHistory(ConsensusServices.HEARTBEAT, request -> {
@@ -106,6 +112,15 @@ final class CoreDriver {
             if (core == null) poller.pollEvery(POLL_WITHOUT_LOG_NANOS, () -> {});
             else core.tick();
         });
+    }
+
+    /** @param lateNanos by how much the ticker has overslept */
+    void compareVoters(Raft raft, long lateNanos) {
+        if (vitals instanceof VitalsExchange exchange) exchange.tick(raft, knownLeader, lateNanos);
+    }
+
+    SlowReport slowReport() {
+        return vitals instanceof VitalsExchange exchange ? exchange.report() : SlowReport.NONE;
     }
 
     /** Does nothing before Raft has started. */

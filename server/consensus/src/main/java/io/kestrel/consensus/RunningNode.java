@@ -8,6 +8,7 @@ import io.kestrel.consensus.core.VoterCore;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.consensus.raft.CommitListener;
 import io.kestrel.consensus.rejoin.MembershipNotes;
+import io.kestrel.consensus.slow.Diagnosis;
 import io.kestrel.model.Member;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,7 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /** This node, as the core sees it. */
 record RunningNode(
-        VoterContext context, CommitListener listener, StepRunner steps, Supplier<PeerStatus.Profile> profiles)
+        VoterContext context,
+        CommitListener listener,
+        StepRunner steps,
+        Supplier<PeerStatus.Profile> profiles,
+        Supplier<Diagnosis> diagnoses)
         implements CoreHost {
     private static final Logger LOG = LoggerFactory.getLogger(VoterCore.class);
 
@@ -115,6 +120,11 @@ record RunningNode(
                         && context.network().memberAt(address) instanceof Member heard
                 ? heard.zone()
                 : "";
+    }
+
+    @Override
+    public Diagnosis diagnosis() {
+        return diagnoses.get();
     }
 
     @Override

@@ -399,12 +399,18 @@ final class Voter implements Consensus {
     @Override
     public List<String> warnings() {
         return Stream.of(
+                        ticker.driver().slowReport().warnings(context.id()),
                         rejoinWarnings().stream(),
                         zones().warnings().stream(),
                         spareReport().warnings(),
                         ticker.formatUpgrade().warnings(voters().all()))
                 .flatMap(each -> each)
                 .toList();
+    }
+
+    @Override
+    public boolean isSlow() {
+        return ticker.driver().slowReport().diagnosis().slow().containsKey(context.id());
     }
 
     @Override
@@ -466,6 +472,9 @@ final class Voter implements Consensus {
                 voters().all().stream()
                         .filter(ticker.driver().peers()::containsKey)
                         .toList());
+        SlowReport slow = ticker.driver().slowReport();
+        details.put("slowVoters", slow.slowVoters());
+        details.put("voterWaits", slow.waits());
         details.put("zones", zones().details());
         details.put("spares", spareReport().details());
         details.put("bootIndex", bootIndex());

@@ -1,6 +1,7 @@
 package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.rejoin.MembershipNotes;
+import io.kestrel.consensus.slow.Diagnosis;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,11 @@ public interface CoreHost {
     /** Whether that voter is in the zone where both it and this node would have the leader. */
     default boolean isInLeaderZone(String voter) {
         return false;
+    }
+
+    /** How the voters have compared in the last few seconds. */
+    default Diagnosis diagnosis() {
+        return Diagnosis.NONE;
     }
 
     /** Empty if that voter names none, or has never been heard from. */

@@ -5,6 +5,7 @@ import io.kestrel.consensus.rejoin.Campaign;
 import io.kestrel.consensus.rejoin.Incarnation;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +25,12 @@ final class Followers {
 
     private final Environment env;
     private final Campaign<?> campaign;
-    private final SlowLeaderDetector slowness;
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Set<String> learners = new TreeSet<>();
 
-    Followers(Environment env, Campaign<?> campaign, SlowLeaderDetector slowness) {
+    Followers(Environment env, Campaign<?> campaign) {
         this.env = env;
         this.campaign = campaign;
-        this.slowness = slowness;
     }
 
     /** A node that is catching up in order to become a voter gets heartbeats too. */
@@ -71,13 +70,9 @@ final class Followers {
 
     private void send(
             String peer, long commitIndex, boolean resigning, Consumer<@Nullable HeartbeatResponse> onResponse) {
-        long sentNanos = env.now();
         long committed = env.raft().commitIndex();
         env.transport().send(new Heartbeat(env.id(), peer, campaign.term(), commitIndex, resigning), response -> {
-            if (response != null) {
-                heard.put(peer, new Heard(response, env.now(), committed - response.durableIndex()));
-                slowness.onResponse(peer, sentNanos);
-            }
+            if (response != null) heard.put(peer, new Heard(response, env.now(), committed - response.durableIndex()));
             onResponse.accept(response);
         });
     }
@@ -174,12 +169,20 @@ final class Followers {
      */
     @Nullable
     String bestSuccessor(Predicate<HeartbeatResponse> test) {
+        return bestSuccessorAmong(env.raft().voters().current(), test);
+    }
+
+    @Nullable
+    String bestSuccessorAmong(Collection<String> candidates, Predicate<HeartbeatResponse> test) {
         long lately = env.now() - env.electionTimeoutNanos() / 4;
         List<String> voters = env.raft().voters().current();
         return heard.entrySet().stream()
-                .filter(peer -> voters.contains(peer.getKey()) && isFit(peer.getKey(), test))
+                .filter(peer -> voters.contains(peer.getKey())
+                        && candidates.contains(peer.getKey())
+                        && isFit(peer.getKey(), test))
                 .max(Comparator.comparing((Map.Entry<String, Heard> peer) -> peer.getValue().atNanos >= lately)
                         .thenComparing(peer -> peer.getValue().response.health() == Health.FIT)
+                        .thenComparing(peer -> peer.getValue().response.quick())
                         .thenComparingLong(peer -> -Math.max(LEVEL_ENTRIES, peer.getValue().entriesBehind))
                         .thenComparing(peer -> env.node().isInLeaderZone(peer.getKey()))
                         .thenComparingLong(peer -> peer.getValue().response.uptimeNanos()))

@@ -6,7 +6,7 @@ import io.kestrel.consensus.wire.Encoder;
 
 /**
  * @param reachesFitMajority whether this follower and the fit voters that it reaches are a majority without the leader
- * @param wellConnected whether a majority answers this follower promptly
+ * @param quick false if this follower is much slower than the others, or much further from a majority
  * @param uptimeNanos for how long its process has been running
  * @param stalledInHugeAppend whether it is a suspect because its sequencer took too long for a huge append
  */
@@ -16,7 +16,7 @@ public record HeartbeatResponse(
         long durableIndex,
         Health health,
         boolean reachesFitMajority,
-        boolean wellConnected,
+        boolean quick,
         long uptimeNanos,
         Calls calls,
         boolean stalledInHugeAppend) {
@@ -36,7 +36,7 @@ public record HeartbeatResponse(
                 .number(durableIndex)
                 .choice(health)
                 .flag(reachesFitMajority)
-                .flag(wellConnected)
+                .flag(quick)
                 .number(uptimeNanos)
                 .choice(calls)
                 .flag(stalledInHugeAppend)

@@ -43,9 +43,8 @@ final class Leader {
         this.env = env;
         this.timer = timer;
         term = campaign.term();
-        var slowness = new SlowLeaderDetector(env);
-        followers = new Followers(env, campaign, slowness);
-        policy = new StepDownPolicy(env, fitness, followers, slowness, pauseNanos);
+        followers = new Followers(env, campaign);
+        policy = new StepDownPolicy(env, fitness, followers, pauseNanos);
         roster = new StaleRosterDetector(env, campaign, followers);
         confirmations = new Confirmations(env, campaign);
         reads = new ReadIndexBatcher(onEnd -> proveLeadership(env.raft()::voters, onEnd));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks peers for their status, and keeps the latest from each. It runs from the start, before there is a log. */
 public final class PeerPoller {
-    private record Answered(PeerStatus status, long round, long askedNanos, long tookNanos) {}
+    private record Answered(PeerStatus status, long round, long askedNanos) {}
 
     private final CoreTransport transport;
     private final Rejoin<?> rejoin;
@@ -42,7 +42,7 @@ public final class PeerPoller {
                 }
                 rejoin.onPeerHeard(peer, status.incarnation());
                 rejoin.onToldOfOwnStart(status.profile().seals().lastStartOf(rejoin.id()));
-                answers.put(peer, new Answered(status, thisRound, now, clock.getAsLong() - now));
+                answers.put(peer, new Answered(status, thisRound, now));
                 onAnswer.run();
             });
         }
@@ -69,9 +69,5 @@ public final class PeerPoller {
     @Nullable
     PeerStatus askedSince(String peer, long oldestNanos) {
         return answers.get(peer) instanceof Answered last && last.askedNanos >= oldestNanos ? last.status : null;
-    }
-
-    boolean lastAnsweredWithin(String peer, long limitNanos) {
-        return answers.get(peer) instanceof Answered last && last.tookNanos <= limitNanos;
     }
 }

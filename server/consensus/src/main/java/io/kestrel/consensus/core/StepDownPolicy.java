@@ -2,6 +2,7 @@ package io.kestrel.consensus.core;
 
 import io.kestrel.consensus.core.HeartbeatResponse.Calls;
 import io.kestrel.consensus.rejoin.Standing;
+import io.kestrel.consensus.slow.Diagnosis;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,6 @@ final class StepDownPolicy {
     private final Environment env;
     private final Fitness fitness;
     private final Followers followers;
-    private final SlowLeaderDetector slowness;
     private final SequencerShare share;
     private final StallTimer applying = new StallTimer();
     private final StallTimer sequencing = new StallTimer();
@@ -47,12 +47,10 @@ final class StepDownPolicy {
     private boolean hasServed;
     private long coldTimeouts = COLD_TIMEOUTS;
 
-    StepDownPolicy(
-            Environment env, Fitness fitness, Followers followers, SlowLeaderDetector slowness, long pauseNanos) {
+    StepDownPolicy(Environment env, Fitness fitness, Followers followers, long pauseNanos) {
         this.env = env;
         this.fitness = fitness;
         this.followers = followers;
-        this.slowness = slowness;
         share = new SequencerShare(env);
         firstIndex = env.raft().lastIndex();
         electedNanos = env.now();
@@ -66,7 +64,6 @@ final class StepDownPolicy {
         Stall stall = stall(handingOver);
         StepDown unfit = forBeingUnfit();
         String warmer = warmerForLong();
-        boolean slow = slowness.isSlow();
         if (handingOver) return null;
         if (stall != null && forStalling(stall) instanceof StepDown stepDown) return stepDown;
         if (forBeingUncallable() instanceof StepDown stepDown) return stepDown;
@@ -76,10 +73,19 @@ final class StepDownPolicy {
             coldTimeouts *= 2;
             return new StepDown(warmer, 4 * env.electionTimeoutNanos(), "its index is still loading or building");
         }
-        return slow && followers.bestSuccessor(HeartbeatResponse::wellConnected) instanceof String nearer
-                ? new StepDown(
-                        nearer, 4 * env.electionTimeoutNanos(), "the other voters answer it slowly. Check its network")
-                : null;
+        return forBeingSlow();
+    }
+
+    private @Nullable StepDown forBeingSlow() {
+        if (!(env.node().diagnosis().giveWay() instanceof Diagnosis.GiveWay due)
+                || !due.leader().equals(env.id())
+                || due.term() != env.raft().term()
+                || env.raft().voters().isChanging()) return null;
+        String quicker = followers.bestSuccessorAmong(due.why().quicker(), HeartbeatResponse::quick);
+        return quicker == null
+                ? null
+                : new StepDown(
+                        quicker, 4 * env.electionTimeoutNanos(), due.why().describe());
     }
 
     private @Nullable Stall stall(boolean handingOver) {
@@ -178,10 +184,10 @@ final class StepDownPolicy {
         return new StepDown(successor, handOverLimitNanos(), impairment);
     }
 
-    /** One that is not well connected would hand the lead back. */
+    /** A slow one would hand the lead back. */
     private @Nullable String warmerForLong() {
         String warmer = env.node().isCold()
-                ? followers.bestSuccessor(response -> response.health() == Health.FIT && response.wellConnected())
+                ? followers.bestSuccessor(response -> response.health() == Health.FIT && response.quick())
                 : null;
         return colder.stalledNanos(warmer != null, 0, env.now()) > coldTimeouts * env.electionTimeoutNanos()
                 ? warmer

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VoterCore {
     private final Environment env;
-    private final PeerPoller poller;
     private final ElectionTimer timer;
     private final Fitness fitness;
     private final LeaderSearch search;
@@ -32,12 +31,10 @@ public final class VoterCore {
     /** For how long this node had applied nothing, at its last tick. */
     private long pauseNanos;
 
-    private boolean wellConnected;
     private boolean reachesFitMajority;
 
     public VoterCore(Environment env, PeerPoller poller) {
         this.env = env;
-        this.poller = poller;
         timer = new ElectionTimer(env);
         fitness = new Fitness(env);
         search = new LeaderSearch(env, poller, this::status);
@@ -63,7 +60,6 @@ public final class VoterCore {
         if (wantsLeader()) search.search();
         else search.rest(timer.leader());
         pauseNanos = applying.stalledNanos(true, env.raft().appliedIndex(), env.now());
-        wellConnected = SlowLeaderDetector.isWellConnected(env, poller);
         reachesFitMajority = search.reachesFitMajorityWithout(timer.leader());
         callWatch.tick(timer.leader());
     }
@@ -84,7 +80,7 @@ public final class VoterCore {
                 env.raft().durableIndex(),
                 fitness.healthAsFollower(),
                 reachesFitMajority,
-                wellConnected,
+                !env.node().diagnosis().poorLeaders().contains(env.id()),
                 env.now(),
                 callWatch.reportTo(heartbeat.leader()),
                 fitness.hasStalledInHugeAppend());

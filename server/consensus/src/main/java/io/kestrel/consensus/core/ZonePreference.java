@@ -50,16 +50,14 @@ final class ZonePreference {
         return watched;
     }
 
-    /** Not a suspect, under which appends have stalled before. */
+    /** Not a suspect, under which appends have stalled before, and not a slow one. */
     private boolean suits(String voter, Followers followers) {
         return env.node().isInLeaderZone(voter)
                 && env.raft().voters().contains(voter)
-                && followers.isFit(voter, response -> response.health() == Health.FIT);
+                && followers.isFit(voter, response -> response.health() == Health.FIT && response.quick());
     }
 
     private boolean canTakeOverAtOnce(String voter, Followers followers) {
-        return !env.raft().voters().isChanging()
-                && followers.isLevel(voter)
-                && followers.isFit(voter, HeartbeatResponse::wellConnected);
+        return !env.raft().voters().isChanging() && followers.isLevel(voter);
     }
 }

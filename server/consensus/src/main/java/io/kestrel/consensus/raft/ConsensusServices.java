@@ -28,5 +28,8 @@ public final class ConsensusServices {
     /** See {@code spare.proto}. The low numbers are used up, so further ones count down from the highest. */
     public static final int SPARE_OFFER = 255;
 
+    /** See {@code vitals.proto}. */
+    public static final int VITALS = 254;
+
     private ConsensusServices() {}
 }

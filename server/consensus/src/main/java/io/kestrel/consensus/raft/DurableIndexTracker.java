@@ -17,7 +17,7 @@ final class DurableIndexTracker {
     private final long bootIndex;
 
     private LogPoint applied;
-    private LogPoint synced = new LogPoint(0, 0);
+    private volatile LogPoint synced = new LogPoint(0, 0);
     private volatile LogPoint durable;
 
     DurableIndexTracker(SegmentLog log, LogPoint checkpoint, long notedIndex) {
@@ -29,6 +29,10 @@ final class DurableIndexTracker {
 
     LogPoint durable() {
         return durable;
+    }
+
+    long syncedIndex() {
+        return synced.index();
     }
 
     synchronized LogPoint applied() {

@@ -254,6 +254,11 @@ public final class Raft {
         return node.logManager().getLastLogIndex();
     }
 
+    /** Where the log ends on the disk. */
+    public long syncedIndex() {
+        return durability.syncedIndex();
+    }
+
     public long commitIndex() {
         return node.ballotBox().getLastCommittedIndex();
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class FollowersTest {
     private final ScriptedWorld world = new ScriptedWorld();
-    private final Followers followers = new Followers(world.env, world.win(), new SlowLeaderDetector(world.env));
+    private final Followers followers = new Followers(world.env, world.win());
 
     private void hear(String peer, Standing standing, long durableIndex, long uptime) {
         followers.send(peer, 0, _ -> {});

@@ -8,6 +8,8 @@ import io.kestrel.consensus.core.MembershipChange;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a leader gives way, to whom, and when it stays. Times are simulated, and so exact. */
 class FitnessScenariosTest {
@@ -336,18 +338,19 @@ class FitnessScenariosTest {
         assertThat(cluster.checker.leaders()).containsExactly(leader.id, one.id, other.id);
     }
 
-    @Test
-    void aLeaderWithSlowLinksHandsOverAfterSixTimeouts() {
-        leader.extraDelayNanos = 130 * Scheduler.MILLISECOND;
+    @ParameterizedTest
+    @ValueSource(longs = {20, 40, 105, 130})
+    void aLeaderWithSlowLinksHandsOverWithinFiveSeconds(long delayMillis) {
+        leader.extraDelayNanos = delayMillis * Scheduler.MILLISECOND;
 
         assertThat(cluster.await("a successor", 10_000, () -> one.leads() || other.leads()))
-                .isBetween(4200L, 4800L);
+                .isBetween(3000L, 4800L);
         assertThat(cluster.countNotes("gives up")).isZero();
     }
 
     @Test
-    void butNotWhileTheyAreWithinAFifthOfTheTimeout() {
-        leader.extraDelayNanos = 105 * Scheduler.MILLISECOND;
+    void butNotWhileTheyCostLittle() {
+        leader.extraDelayNanos = 12 * Scheduler.MILLISECOND;
         assertLeaderStays();
     }
 

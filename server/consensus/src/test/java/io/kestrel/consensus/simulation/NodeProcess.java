@@ -21,6 +21,7 @@ import io.kestrel.consensus.rejoin.SealEvidence;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.UnsealedStart;
 import io.kestrel.consensus.rejoin.Voters;
+import io.kestrel.consensus.slow.Diagnosis;
 import io.kestrel.log.io.PendingReads;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,9 @@ final class NodeProcess implements CoreHost, CoreTransport {
     final Rejoin<StandInRaft.Reply> rejoin;
     final StandInRaft raft;
     final VoterCore core;
+
+    @Nullable
+    LinkWatch links;
 
     private final SimulatedCluster cluster;
     private final long startedMillis;
@@ -87,6 +91,10 @@ final class NodeProcess implements CoreHost, CoreTransport {
     private void tick() {
         awakeNanos += TICK_NANOS;
         if (!machine.readsHang) hungRead = PendingReads.NONE;
+        // It would only make the many runs without a slow link longer.
+        if (links == null && cluster.machines.stream().anyMatch(each -> each.extraDelayNanos > 0))
+            links = new LinkWatch(this, cluster);
+        if (links != null) links.tick();
         core.tick();
         raft.tick();
         if (rejoin.hasForfeited()) {
@@ -312,6 +320,11 @@ final class NodeProcess implements CoreHost, CoreTransport {
         sparesHeardNanos.keySet().removeIf(known -> known.id().equals(spare.id()));
         sparesHeardNanos.put(spare, awakeNanos);
         return core.isAdding(spare.id()) || raft.voters().contains(spare.id());
+    }
+
+    @Override
+    public Diagnosis diagnosis() {
+        return links == null ? Diagnosis.NONE : links.diagnosis;
     }
 
     @Override

@@ -1,0 +1,153 @@
+package io.kestrel.consensus.slow;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a voter's ticks and probes into its {@link Vitals}. It only looks on from the side, so an append pays nothing for it.
+ *
+ * <p>Silence is not slowness, and is left to elections. So a long pause, or a probe that fails, wipes what was measured: a node that
+ * has just woken, or whose partition has just healed, is not judged by that.
+ */
+public final class VitalsMeter {
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** So few that they cost nothing, and so many that a loss of one packet in twenty shows in most seconds. */
+    private static final long PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long IDLE_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long IDLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The log in memory reached this index at that time. */
+    private record Appended(long index, long atNanos) {}
+
+    private static final class Probes {
+        final RecentWaits roundTrips = new RecentWaits();
+        long leastNanos = Long.MAX_VALUE;
+        boolean underWay;
+        boolean answers;
+        long sentNanos;
+        long endedNanos;
+    }
+
+    private final RecentWaits processor = new RecentWaits();
+    private final RecentWaits disk = new RecentWaits();
+    private final Deque<Appended> unsynced = new ArrayDeque<>();
+    private final Map<String, Probes> links = new TreeMap<>();
+    private long tickNanos;
+    private long sliceEndNanos;
+    private long lastIndex;
+    private long appendedNanos;
+
+    public VitalsMeter(long nowNanos) {
+        tickNanos = nowNanos;
+        sliceEndNanos = nowNanos + RecentWaits.SLICE_NANOS;
+        appendedNanos = nowNanos - IDLE_AFTER_NANOS;
+    }
+
+    /**
+     * Call it every few milliseconds. Returns whether the vitals have changed.
+     *
+     * @param lateNanos by how much the caller has overslept
+     */
+    public boolean tick(long nowNanos, long lateNanos, long lastIndex, long syncedIndex) {
+        long elapsedNanos = nowNanos - tickNanos;
+        tickNanos = nowNanos;
+        if (elapsedNanos > SILENCE_NANOS) {
+            forgetAll(nowNanos);
+            return true;
+        }
+        // Work that comes during a stop waits for half of it, on average.
+        processor.add(lateNanos / 2, lateNanos);
+        processor.add(0, Math.max(0, elapsedNanos - lateNanos));
+        watchDisk(nowNanos, elapsedNanos, lastIndex, syncedIndex);
+        for (Probes link : links.values()) {
+            if (link.underWay && nowNanos - link.sentNanos > SILENCE_NANOS) link.answers = false;
+        }
+        boolean changed = nowNanos >= sliceEndNanos;
+        for (; nowNanos >= sliceEndNanos; sliceEndNanos += RecentWaits.SLICE_NANOS) endSlice();
+        return changed;
+    }
+
+    private void watchDisk(long nowNanos, long elapsedNanos, long index, long syncedIndex) {
+        if (index < lastIndex) unsynced.removeIf(appended -> appended.index > index);
+        if (index > lastIndex) {
+            appendedNanos = nowNanos;
+            // While the disk hangs, the oldest is all that matters.
+            if (unsynced.isEmpty() || nowNanos - unsynced.getFirst().atNanos < 10 * SILENCE_NANOS)
+                unsynced.add(new Appended(index, nowNanos));
+        }
+        lastIndex = index;
+        while (unsynced.peek() instanceof Appended oldest && oldest.index <= syncedIndex) unsynced.remove();
+        if (unsynced.peek() instanceof Appended oldest) disk.add(nowNanos - oldest.atNanos, elapsedNanos);
+    }
+
+    private void endSlice() {
+        processor.endSlice();
+        disk.endSlice();
+        for (Probes link : links.values()) {
+            if (link.answers) link.roundTrips.endSlice();
+            else link.roundTrips.clear();
+        }
+    }
+
+    private void forgetAll(long nowNanos) {
+        processor.clear();
+        disk.clear();
+        unsynced.clear();
+        links.values().forEach(link -> link.roundTrips.clear());
+        sliceEndNanos = nowNanos + RecentWaits.SLICE_NANOS;
+    }
+
+    /** If so, the caller must send one, and report its end. */
+    public boolean beginsProbe(String peer, long nowNanos) {
+        Probes link = links.get(peer);
+        if (link == null) {
+            link = new Probes();
+            links.put(peer, link);
+        } else {
+            boolean isIdle = !link.answers || nowNanos - appendedNanos >= IDLE_AFTER_NANOS;
+            if (link.underWay || nowNanos - link.endedNanos < (isIdle ? IDLE_PROBE_GAP_NANOS : PROBE_GAP_NANOS))
+                return false;
+        }
+        link.underWay = true;
+        link.sentNanos = nowNanos;
+        return true;
+    }
+
+    public void onProbeEnded(String peer, long nowNanos, boolean answered) {
+        if (!(links.get(peer) instanceof Probes link) || !link.underWay) return;
+        long tookNanos = nowNanos - link.sentNanos;
+        link.underWay = false;
+        link.endedNanos = nowNanos;
+        link.answers = answered && tookNanos <= SILENCE_NANOS;
+        if (!link.answers) {
+            link.roundTrips.clear();
+            return;
+        }
+        link.leastNanos = Math.min(link.leastNanos, tookNanos);
+        // A slow probe also stands for those that were not sent while it was under way.
+        link.roundTrips.add(tookNanos, PROBE_GAP_NANOS + tookNanos);
+    }
+
+    public void keepOnly(Collection<String> peers) {
+        links.keySet().retainAll(peers);
+    }
+
+    /** Null during the first three seconds, also after a pause. */
+    public @Nullable Vitals vitals(boolean busy, @Nullable SlowPart gaveWayFor) {
+        if (!(processor.range() instanceof WaitRange processorWaits) || !(disk.range() instanceof WaitRange diskWaits))
+            return null;
+        Map<String, Vitals.RoundTrip> roundTrips = new TreeMap<>();
+        links.forEach((peer, link) -> {
+            if (link.roundTrips.range() instanceof WaitRange recent)
+                roundTrips.put(peer, new Vitals.RoundTrip(recent, link.leastNanos / 1000));
+        });
+        return new Vitals(processorWaits, diskWaits, roundTrips, busy, gaveWayFor);
+    }
+}
