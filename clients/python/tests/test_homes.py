@@ -25,6 +25,7 @@ class Played(k.Client):
         self.term = 1
         self.frozen: set[str] = set()
         self.stuck: set[str] = set()
+        self.slow: list[str] = []
         self.refusals = 0
         self.used = ""
 
@@ -54,9 +55,11 @@ class Played(k.Client):
         if step.method.endswith("Status"):
             zones = zip(self.voters, "abbcc", strict=False)
             members = [Member(id=voter, grpc_address=voter, voter=True, zone=zone) for voter, zone in zones]
-            return NodeStatus(
+            status = NodeStatus(
                 node=step.address, leader=self.leader, term=self.term, ready=True, history=HISTORY, members=members
-            ).SerializeToString()
+            )
+            status.details.update({"slowVoters": [{"id": voter, "part": "disk"} for voter in self.slow]})
+            return status.SerializeToString()
         if self.refusals:
             self.refusals -= 1
             raise Setback("no leader", refused=True)
@@ -204,3 +207,16 @@ def test_a_client_leaves_a_zone_whose_voters_are_lost_and_returns() -> None:
 def test_a_zone_that_no_node_could_name_is_refused() -> None:
     with pytest.raises(ValueError, match="a zone's name"):
         Played(zone="eu-west-1a\n")
+
+
+@pytest.mark.parametrize(("voters", "zone"), [(3, None), (3, "a"), (3, "b"), (5, None), (5, "c")])
+def test_a_client_leaves_a_home_that_is_named_as_slow_until_it_no_longer_is(voters: int, zone: str | None) -> None:
+    client = Played(voters, zone)
+    home = client.home()
+    client.slow = [home]
+    for _ in range(20):
+        Played.now += 1.6
+        assert client.home() != home
+    client.slow = []
+    Played.now += 1.6
+    assert client.home() == home

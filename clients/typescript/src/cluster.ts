@@ -12,8 +12,13 @@ import { accepts, hostsOf, split } from "./hosts.js";
 import { hasParent } from "./cursors.js";
 import { Pin } from "./pin.js";
 
-/** While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. */
-const REFRESH_MILLIS = 2_000;
+/**
+ * While all is well, statuses are refreshed this often, and only by calls. An idle client sends nothing. The voters
+ * name a slow one in three seconds, and it must be left in five.
+ */
+const REFRESH_MILLIS = 1_500;
+/** After so long without a status, the client has been idle. */
+const IDLE_MILLIS = 4_000;
 const URGENT_REFRESH_MILLIS = 50;
 const STATUS_TIMEOUT_MILLIS = 5_000;
 const LOOK_UP_MILLIS = 1_000;
@@ -95,7 +100,7 @@ export class Cluster {
     }
     const found = this.#supplanted;
     if (!found || found.confirmed - found.since < SUPPLANTED_MILLIS) return;
-    if (performance.now() - found.confirmed < 2 * REFRESH_MILLIS) {
+    if (performance.now() - found.confirmed < IDLE_MILLIS) {
       this.refresh(true);
       throw found.denial;
     }
@@ -218,8 +223,7 @@ export class Cluster {
     const led = nodes.some(({ status }) => status?.ready && (status.leader || status.role === NodeStatus_Role.LEADER));
     const now = performance.now();
     // What was found before the client fell idle says nothing of the time between.
-    const earlier =
-      this.#supplanted && now - this.#supplanted.confirmed < 2 * REFRESH_MILLIS ? this.#supplanted : undefined;
+    const earlier = this.#supplanted && now - this.#supplanted.confirmed < IDLE_MILLIS ? this.#supplanted : undefined;
     this.#supplanted =
       denial && !led && !this.#mayBeAway() ? { denial, since: earlier?.since ?? now, confirmed: now } : undefined;
   }

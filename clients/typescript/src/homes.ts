@@ -85,7 +85,10 @@ export class Node {
 export function home(nodes: Node[], avoided?: Node): Node | undefined {
   const leadsMany = (node: Node) => node.leads && node.status!.members.filter((m) => m.voter).length > FEW_VOTERS;
   const distance = (node: Node) =>
-    4 * Number(leadsMany(node)) + 2 * Number(!node.near) + Number(isSparedStreams(nodes, node));
+    8 * Number(isSlow(nodes, node)) +
+    4 * Number(leadsMany(node)) +
+    2 * Number(!node.near) +
+    Number(isSparedStreams(nodes, node));
   return best(nodes, FRONT, avoided).sort(
     (a, b) => a.failedAt - b.failedAt || distance(a) - distance(b) || a.lot - b.lot,
   )[0];
@@ -94,14 +97,25 @@ export function home(nodes: Node[], avoided?: Node): Node | undefined {
 /** A node for a subscription or a scan. Any in the client's zone, or else any at all, read replicas included. */
 export function forStream(nodes: Node[], avoided?: Node): Node | undefined {
   const equals = best(nodes, READY, avoided);
-  const others = equals.filter((node) => !node.failedAt && !isSparedStreams(nodes, node));
+  const others = equals.filter((node) => !node.failedAt && !isSlow(nodes, node) && !isSparedStreams(nodes, node));
   const choice = [others.filter((node) => node.near), others].find((some) => some.length > 0) ?? equals;
   return choice[Math.floor(Math.random() * choice.length)];
 }
 
 /** True of the leader while two followers serve. A lone follower is needed for every commit, just as the leader is. */
 export function isSparedStreams(nodes: Node[], node: Node): boolean {
-  return node.leads && nodes.filter((n) => n !== node && !n.failedAt && rank(nodes, n) === FRONT).length >= 2;
+  return (
+    node.leads &&
+    nodes.filter((n) => n !== node && !n.failedAt && !isSlow(nodes, n) && rank(nodes, n) === FRONT).length >= 2
+  );
+}
+
+/** Whether a voter names it as much slower than the others. Its own status may be the last to arrive. */
+function isSlow(nodes: Node[], node: Node): boolean {
+  return nodes.some(({ status, serves }) => {
+    const named = status?.details?.slowVoters as { id: string }[] | undefined;
+    return serves && named?.some(({ id }) => id === node.status?.node);
+  });
 }
 
 /** Whether an attempt that waits on this node would be better off elsewhere. */

@@ -152,3 +152,16 @@ test("a client keeps to its own zone, unless only the leader of five serves ther
   }
   assert.throws(() => new Kestrel("localhost:1", { zone: "eu west" }), /a zone's name/);
 });
+
+test("calls and streams leave a voter that another names as slow, until none does", () => {
+  const nodes = voters(5);
+  const own = home(nodes)!;
+  own.status!.node = "own";
+  nodes[0]!.status!.details = { slowVoters: [{ id: "own", part: "disk" }] };
+  assert.notEqual(home(nodes), own);
+  assert.ok(!drawn(() => forStream(nodes)).includes(own.address));
+  assert.ok(!isOutranked(nodes, own));
+
+  nodes[0]!.status!.details = { slowVoters: [] };
+  assert.equal(home(nodes), own);
+});

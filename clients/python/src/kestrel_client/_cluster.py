@@ -13,7 +13,7 @@ from google.protobuf.message import Message
 from . import _addresses
 from ._discovery import Discovery, statuses
 from ._errors import Invalid
-from ._homes import PROBE_SECONDS, REVIEW_SECONDS, Homes
+from ._homes import HOME_REVIEW_SECONDS, PROBE_SECONDS, REVIEW_SECONDS, Homes
 from ._hosts import HostChoice, address_of
 from ._pin import Pin
 from ._proto import admin_pb2
@@ -73,7 +73,7 @@ class Cluster:
             if self._current and time.monotonic() < self._review_at:
                 return self._current
             # Other calls carry on with the current node while this one reviews it.
-            self._review_at = time.monotonic() + REVIEW_SECONDS
+            self._review_at = time.monotonic() + HOME_REVIEW_SECONDS
             address = self._current or self._homes.next_to_try()
             searching = self._homes.leader and not self._current
             patience = self._homes.next_patience(address) if searching else math.inf

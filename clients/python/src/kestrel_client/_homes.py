@@ -9,8 +9,10 @@ from collections.abc import Iterable
 from ._hosts import address_of
 from ._proto.admin_pb2 import NodeStatus
 
-# How often to ask for a status, and how long a node is passed over once a call has failed there.
+# How long a node's status is believed, and how long the node is passed over once a call has failed there.
 REVIEW_SECONDS = 5.0
+# How often to ask the home for its status. The voters name a slow one in three seconds, and it must be left in five.
+HOME_REVIEW_SECONDS = 1.5
 # How long a node first gets to say that it serves, while others may.
 PROBE_SECONDS = 0.25
 # Trying a lost machine, or a node whose disk is full or hangs, holds up a call. So it is done seldom.
@@ -29,6 +31,7 @@ class Homes:
         self._seeds = seeds
         self._zone = zone
         self._near: set[str] = set()
+        self._slow: set[str] = set()
         self._lots: defaultdict[str, float] = defaultdict(random.random)
         self._failed_at = dict.fromkeys(seeds, -math.inf)
         self._absent_at: dict[str, float] = {}
@@ -101,14 +104,21 @@ class Homes:
         self._term = (status.history, status.term)
         self._voters = [voter for voter in voters.values() if voter]
         self._near = {member.grpc_address for member in status.members if member.zone == self._zone}
+        self._slow = {voters.get(name, "") for name in _named_slow(status)}
         self.leader = voters.get(status.leader, "")
         self._served_at[address] = time.monotonic()
         self._absent_at.pop(address, None)
 
     def _ranked(self, addresses: Iterable[str]) -> list[str]:
-        sound = (a for a in addresses if not _is_within(self._failed_at.get(a), REVIEW_SECONDS))
+        sound = (a for a in addresses if a not in self._slow and not _is_within(self._failed_at.get(a), REVIEW_SECONDS))
         present = (a for a in sound if not _is_within(self._absent_at.get(a), _ABSENT_SECONDS))
         return sorted(present, key=lambda address: (address not in self._near, self._lots[address]))
+
+
+def _named_slow(status: NodeStatus) -> list[str]:
+    """The ids of the voters that are much slower than the others."""
+    named = status.details.fields.get("slowVoters")
+    return [one.struct_value.fields["id"].string_value for one in named.list_value.values] if named else []
 
 
 def _is_within(moment: float | None, seconds: float) -> bool:

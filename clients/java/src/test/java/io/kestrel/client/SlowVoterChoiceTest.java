@@ -7,6 +7,7 @@ import io.kestrel.model.Event;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -20,21 +21,20 @@ class SlowVoterChoiceTest {
             FakeNode home = cluster.nodes.get(1);
 
             cluster.slow = List.of("n1");
-            home.announcesMembers = true;
-            FakeCluster.await(() -> sellsElsewhere(client, home));
-            for (int i = 0; i < 50; i++)
-                assertThat(sellsElsewhere(client, home)).isTrue();
-
-            // It answers pings at once, and an election ends every other reason to avoid it.
-            int pings = home.pings.get();
-            cluster.elect(2);
-            cluster.nodes.forEach(node -> node.announcesMembers = true);
-            FakeCluster.await(() -> sellsElsewhere(client, home) && home.pings.get() > pings + 1);
-            for (int i = 0; i < 50; i++)
-                assertThat(sellsElsewhere(client, home)).isTrue();
+            // Each refresh pings it, and it answers that it is ready. It may get a call if the others are starved of a
+            // core.
+            var pingsAtItsLastCall = new AtomicInteger(home.pings.get());
+            FakeCluster.await(() -> {
+                cluster.nodes.forEach(node -> node.announcesMembers = true);
+                if (!sellsElsewhere(client, home)) pingsAtItsLastCall.set(home.pings.get());
+                return home.pings.get() > pingsAtItsLastCall.get() + 10;
+            });
 
             cluster.slow = List.of();
-            FakeCluster.await(() -> !sellsElsewhere(client, home));
+            FakeCluster.await(() -> {
+                cluster.nodes.forEach(node -> node.announcesMembers = true);
+                return !sellsElsewhere(client, home);
+            });
         }
     }
 

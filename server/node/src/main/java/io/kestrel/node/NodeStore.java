@@ -159,7 +159,7 @@ record NodeStore(
 
     @Override
     public boolean defersToOthers() {
-        return report.state().readiness().defersToOthers();
+        return report.state().readiness().defersToOthers() || report.consensus().isSlow();
     }
 
     @Override

@@ -99,7 +99,7 @@ record StatusReport(
                 state.readiness().isReady(),
                 consensus.role() == NodeStatus.Role.LEADER,
                 consensus.term(),
-                serving.isCutOff());
+                serving.isCutOff() || consensus.isSlow());
     }
 
     private @Nullable String waitingFor(boolean ready) {

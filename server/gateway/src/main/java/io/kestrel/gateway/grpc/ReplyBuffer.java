@@ -36,6 +36,7 @@ final class ReplyBuffer {
 
     private boolean toldHistory;
     private boolean toldOfOrder;
+    private boolean defers;
     private long toldTerm;
     private List<Member> members;
 
@@ -81,7 +82,8 @@ final class ReplyBuffer {
     }
 
     void flush() {
-        if (pongDue) writePong(store.ping());
+        boolean isPong = pongDue;
+        if (isPong) writePong(store.ping());
         RepliesMessage full = message;
         message = null;
         if (full == null) return;
@@ -99,7 +101,7 @@ final class ReplyBuffer {
             full.add(Wire.Replies.newBuilder().setAppliedTerm(term).build());
         toldTerm = term;
         if (news.leaderFields() instanceof byte[] leader) full.addFields(leader);
-        if (membersHaveChanged())
+        if (membersHaveChanged() || (!isPong && hasBegunToDefer()))
             full.add(Wire.Replies.newBuilder().setMembersChanged(true).build());
         stream.send(full.finish());
         if (stream.heldBytes() == 0) SpareReplies.giveBack(full);
@@ -132,6 +134,13 @@ final class ReplyBuffer {
         List<Member> before = members;
         members = news.members();
         return !members.equals(before);
+    }
+
+    /** The client then pings this node and asks for its status, which both send it elsewhere. */
+    private boolean hasBegunToDefer() {
+        boolean before = defers;
+        defers = store.defersToOthers();
+        return defers && !before;
     }
 
     private RepliesMessage message() {

@@ -114,6 +114,7 @@ public final class Metrics {
         });
         histogram("log_sync_seconds", "Time to write and sync entries of the log", () -> timings.logSyncs());
         histogram("peer_round_trip_seconds", "Round trips of this node's heartbeats", () -> timings.peerRoundTrips());
+        registry.getPrometheusRegistry().register(new VoterGauge(() -> figures));
         registry.getPrometheusRegistry().register(new ThreadTimes(Path.of("/proc/self/task")));
     }
 

@@ -3,11 +3,11 @@ package io.kestrel.node.api;
 /**
  * What a node answers to a ping.
  *
- * @param isCutOff whether it has known no leader for some seconds
+ * @param servesBadly whether it has known no leader for some seconds, or is much slower than the other voters
  */
-public record PingResponse(String node, boolean ready, boolean leads, long term, boolean isCutOff) {
-    /** For load balancers. A ready node that is cut off answers only the reads that may lag. */
+public record PingResponse(String node, boolean ready, boolean leads, long term, boolean servesBadly) {
+    /** For load balancers. A ready node that is cut off answers only the reads that may lag, and a slow one keeps all waiting. */
     public boolean servesEveryCall() {
-        return ready && !isCutOff;
+        return ready && !servesBadly;
     }
 }

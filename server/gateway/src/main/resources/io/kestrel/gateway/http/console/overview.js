@@ -20,10 +20,12 @@ export function showOverview(nodes, rates, views, consumers) {
   const troubled = silent.length + unlisted.length + nodes.filter(isTroubled).length;
   const replicas = Math.max(gone.length, replicasInTrouble(leader ?? nodes[0], nodes));
   const stuck = views.filter(({ state, problem, parked }) => ["stopped", "silent"].includes(state) || problem || parked).length;
+  const { slowVoters: slow = [], voterWaits: waits = {} } = (leader ?? nodes[0]).details;
   const parked = consumers.reduce((sum, consumer) => sum + consumer.parked, 0);
 
   if (!nodes[0].history) showHealth("not founded", "warn");
   else if (!leader) showHealth("no leader", "bad");
+  else if (slow.length && troubled <= slow.length) showHealth(slow.map(({ id, part }) => `${id} has a slow ${part}`).join(", "), "warn");
   else if (troubled) showHealth(`${troubled} of ${nodes.length + silent.length + unlisted.length} nodes in trouble`, "warn");
   else if (replicas) showHealth(`${plural(replicas, "read replica")} gone or not ready`, "warn");
   else if (stuck) showHealth(`${plural(stuck, "view")} in trouble`, "warn");
@@ -31,7 +33,7 @@ export function showOverview(nodes, rates, views, consumers) {
   else showHealth("healthy", "good");
 
   showFacts(nodes[0], leader, head, spares);
-  const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates)]),
+  const rows = [...nodes.map(node => [node.node, memberRow(node, head, rates, waitsCell(waits[node.node], slow.find(({ id }) => id === node.node)))]),
     ...silent.map(member => [member.id, silentRow(member, "does not answer")]),
     ...unlisted.map(spare => [spare.id, silentRow(spare, spareState(spare), "spare")]),
     ...gone.map(replica => [replica.id, silentRow(replica, replica.wasAsked ? "does not answer" : "gone or not ready")])];
@@ -85,7 +87,7 @@ function showFacts(self, leader, head, spares) {
   document.title = `${self.node} · Kestrel`;
 }
 
-function memberRow(node, head, rates) {
+function memberRow(node, head, rates, waits) {
   return element("tr", {},
     nameCell(node.node, node.members.find(member => member.id === node.node), node.details.tree.zone),
     cell(element("span", { class: `pill ${ROLE_TONES[node.role]}` }, node.details.spare ? "spare" : node.role)),
@@ -93,14 +95,24 @@ function memberRow(node, head, rates) {
     numberCell(head - node.head),
     numberCell(rates?.readsAt.get(node.node)),
     numberCell(node.details.subscriptions),
+    waits,
     stateCell(node, head));
+}
+
+/** Only voters are compared. */
+function waitsCell(waits, slowness) {
+  if (!waits) return numberCell(null);
+  const parts = ["processor", "disk", "link"].map(part => element(slowness?.part === part ? "b" : "span",
+    slowness?.part === part ? { class: "warn", title: `slow ${part}` } : { title: part },
+    waits[part] ? (waits[part].worstMicros / 1000).toFixed(1) : "–"));
+  return element("td", { class: "number" }, parts[0], " · ", parts[1], " · ", parts[2]);
 }
 
 function silentRow(member, state, role = "silent") {
   return element("tr", {},
     nameCell(member.id, member, member.zone),
     cell(element("span", { class: "pill bad" }, role)),
-    ...[1, 2, 3, 4].map(() => numberCell(null)),
+    ...[1, 2, 3, 4, 5].map(() => numberCell(null)),
     element("td", { class: "bad" }, state));
 }
 
