@@ -128,3 +128,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: kestrel, severity: ticket}
             exp_annotations: {summary: "A former voter's disk counts as an old one in kestrel. Empty it, and run 'kestrel member declare-emptied'."}
+
+  - name: a slow voter, which does not answer its own scrape
+    interval: 5s
+    input_series:
+      - {series: 'kestrel_slow_voter{job="kestrel", instance="n1", voter="n2", part="disk"}', values: _x11 1x12}
+      - {series: 'kestrel_slow_voter{job="kestrel", instance="n3", voter="n2", part="disk"}', values: _x11 1x12}
+    alert_rule_test:
+      - {alertname: KestrelSlowVoter, eval_time: 0s, exp_alerts: []}
+      - alertname: KestrelSlowVoter
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: kestrel, voter: n2, part: disk, severity: ticket}
+            exp_annotations: {summary: "The disk of n2 is much slower than the other voters'. Its clients have moved to them."}

@@ -111,6 +111,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is more than a minute behind. Check its disk and network."
 
+      - alert: KestrelSlowVoter
+        # The voters have already compared three seconds, so it does not wait.
+        expr: max by (job, voter, part) (kestrel_slow_voter) == 1
+        keep_firing_for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.part }} of {{ $labels.voter }} is much slower than the other voters'. Its clients have moved to them."
+
       - alert: KestrelAppendsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(kestrel_append_duration_seconds_bucket[5m]))) > 0.1
         for: 10m

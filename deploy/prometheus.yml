@@ -1,9 +1,11 @@
 # Scrapes the three nodes of `kestrel up`.
+# A slow voter is named after three seconds. With these, its alert fires within ten.
+global: {evaluation_interval: 2s}
 rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: kestrel
-    scrape_interval: 10s
+    scrape_interval: 4s
     static_configs:
       - targets: ["127.0.0.1:50052", "127.0.0.1:50055", "127.0.0.1:50058"]
     # Off because `kestrel up` has neither TLS nor tokens. Nodes that have them cannot be scraped without these lines,
