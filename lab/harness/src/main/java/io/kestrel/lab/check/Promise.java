@@ -56,6 +56,7 @@ public enum Promise {
     EVERY_CALL_SETTLES(11, "after healing, every append and every buyer in a storm has a final answer"),
     SUBSCRIBERS_KEEP_UP(11, "every subscriber reaches the end of the log, though another never reads"),
     HEALTHY_MAJORITY_SERVES(12, "beside a healthy majority, commits pause for two seconds at most"),
+    SLOW_VOTER_IS_LEFT(15, "a voter that is much slower than the others loses the lead, and is named while it is so"),
     ARCHIVE_CATCHES_UP(0, "once the bucket works, the archive reaches the end of the log with no operator"),
     ARCHIVE_IS_THE_LOG(0, "the archive reads back as the committed log, and never held anything else"),
     ARCHIVED_INDEX_RESTORES(0, "a restore takes an index from the archive, unless the run damaged every checkpoint"),

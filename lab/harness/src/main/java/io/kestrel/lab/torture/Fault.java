@@ -91,7 +91,9 @@ public enum Fault {
     /** Every voter dies, and copies of the read replicas are promoted. It comes once, under load, in a round that has replicas. */
     PROMOTION(Reach.FINALE),
     /** A voter is lost or only cut off, a spare takes its place, and another fault strikes the swap. It comes once, under load. */
-    SPARE_SWAP(Reach.FINALE);
+    SPARE_SWAP(Reach.FINALE),
+    /** One voter's link, processor and disk are slow in turn, until the others have left it. It comes once, under load. */
+    SICK_NODE(Reach.FINALE);
 
     /** Which nodes a fault may strike. */
     enum Reach {

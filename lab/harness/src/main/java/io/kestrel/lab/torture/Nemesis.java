@@ -155,6 +155,12 @@ final class Nemesis {
         return !replacementFailed && awaitHealing(episode.toString());
     }
 
+    /** Like {@link #swapASegment}, it has dice of its own. */
+    boolean sickenAVoter(Dice own) {
+        if (!schedule.includes(Fault.SICK_NODE) || rig.minority() == 0) return true;
+        return new SickEpisodes(rig, history, narrator, own).play() && awaitHealing("a sick voter");
+    }
+
     /** @param folder for the new cluster */
     boolean promoteTheReplicas(Path folder, @Nullable String archive) {
         if (!schedule.includes(Fault.PROMOTION)) return true;
@@ -412,6 +418,7 @@ final class Nemesis {
                     VOUCHED_RESTART,
                     FORKED_LOG,
                     SPARE_SWAP,
+                    SICK_NODE,
                     ACCEPTED_LOSS,
                     PROMOTION -> throw new IllegalArgumentException(fault + " is an episode of its own");
         };

@@ -10,12 +10,20 @@ record RoundDice(
         Dice expectations,
         Dice swappedSegment,
         Dice forkedLog,
-        Dice spareSwap) {
+        Dice spareSwap,
+        Dice sickNode) {
     static RoundDice of(long seed) {
         var root = new Dice(seed);
         Dice workload = root.split();
         Dice faults = root.split();
         return new RoundDice(
-                workload, faults, faults.split(), faults.split(), new Dice(~seed), root.split(), root.split());
+                workload,
+                faults,
+                faults.split(),
+                faults.split(),
+                new Dice(~seed),
+                root.split(),
+                root.split(),
+                root.split());
     }
 }

@@ -124,6 +124,7 @@ public final class Torture {
             boolean whole = nemesis.rage(round.length())
                     && nemesis.swapASegment(dice.swappedSegment())
                     && nemesis.forkALog(dice.forkedLog())
+                    && nemesis.sickenAVoter(dice.sickNode())
                     && nemesis.swapInASpare(dice.spareSwap())
                     && nemesis.promoteTheReplicas(
                             round.folder().resolve("promoted"), bucket == null ? null : bucket.location());

@@ -27,6 +27,7 @@ class CheckerTest {
             Promise.MAJORITY_CARRIES_ON,
             Promise.FAILED_SYNC_STOPS_THE_NODE,
             Promise.NO_CRASHES,
+            Promise.SLOW_VOTER_IS_LEFT,
             Promise.WIPED_MAJORITY_STOPS,
             Promise.ARCHIVE_CATCHES_UP,
             Promise.ARCHIVE_IS_THE_LOG,
