@@ -1,12 +1,11 @@
 package io.kestrel.client;
 
-import static io.kestrel.client.flow.ConcurrencyLimit.OVERLOADED;
-
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.PendingDecision;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Group;
 import io.kestrel.model.KeyLookup;
@@ -46,12 +45,14 @@ public final class AsyncClient {
 
     /** This future never fails. */
     public CompletableFuture<AppendResult> append(Append append) {
-        if (route.refusesNewWrites()) return CompletableFuture.completedFuture(OVERLOADED);
+        Refused refusal = route.refusalOfNewWrites();
+        if (refusal != null) return CompletableFuture.completedFuture(refusal);
         return route.append(Traces.capture().apply(unmarked(append)), options, timeout);
     }
 
     public CompletableFuture<List<AppendResult>> append(Group group) {
-        if (route.refusesNewWrites()) return CompletableFuture.completedFuture(group.answerAll(OVERLOADED));
+        Refused refusal = route.refusalOfNewWrites();
+        if (refusal != null) return CompletableFuture.completedFuture(group.answerAll(refusal));
         if (group.members().size() != 1) return route.append(Traces.addTo(group), options, timeout);
         return route.append(
                 Traces.addTo(new Group(
@@ -69,14 +70,16 @@ public final class AsyncClient {
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
         PendingDecision<R> call =
                 new PendingDecision<>(route.decider(options), decision, Traces.capture(), Route.deadline(timeout));
-        if (!route.refusesNewWrites()) return route.loop.submit(call, call.outcome);
-        call.giveUp(OVERLOADED);
+        Refused refusal = route.refusalOfNewWrites();
+        if (refusal == null) return route.loop.submit(call, call.outcome);
+        call.giveUp(refusal);
         return call.outcome;
     }
 
     public CompletableFuture<ReadResult> read(Read read) {
-        if (!route.refusesNewReads()) return route.read(read, timeout);
-        return CompletableFuture.failedFuture(new UnavailableException(OVERLOADED.reason(), OVERLOADED.retryAfter()));
+        Refused refusal = route.refusalOfNewReads();
+        if (refusal == null) return route.read(read, timeout);
+        return CompletableFuture.failedFuture(new UnavailableException(refusal.reason(), refusal.retryAfter()));
     }
 
     public CompletableFuture<Long> count(Query query) {

@@ -6,6 +6,7 @@ import io.kestrel.client.flow.Promise;
 import io.kestrel.client.flow.Task;
 import io.kestrel.model.AddressList;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Causes;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.KeyLookup;
@@ -88,12 +89,14 @@ final class ClusterRoute extends Route {
     }
 
     /** Asked on the caller's thread before anything else is done, since most calls of an overload end here. */
-    boolean refusesNewWrites() {
-        return limits.writes.refusesNewCall();
+    @Nullable
+    Refused refusalOfNewWrites() {
+        return limits.writes.refusesNewCall() ? limits.writes.refusal() : null;
     }
 
-    boolean refusesNewReads() {
-        return limits.reads.refusesNewCall();
+    @Nullable
+    Refused refusalOfNewReads() {
+        return limits.reads.refusesNewCall() ? limits.reads.refusal() : null;
     }
 
     @Override
@@ -209,6 +212,7 @@ final class ClusterRoute extends Route {
     void attemptFailed(Call<?> call, Node node) {
         // No node is to blame for an attempt that met a change of leader.
         if (call.attemptTick >= leaderSinceTick && !node.isMerelyBusy(call)) avoid(node);
+        limits.of(call).onAttemptFailed(call.kind == Call.Kind.APPEND, call.setback.reason());
         limits.of(call).onToldToWait(call.setback.retryAfter().toNanos());
         retry(call);
     }

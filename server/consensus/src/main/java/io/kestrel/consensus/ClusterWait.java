@@ -27,13 +27,13 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
             "To go on with what is left, and accept any loss, see docs/histories.md and `kestrel member vouch --all --accept-loss`.";
 
     /** @param address where a command reaches this node */
-    String forLeader(String address) {
+    String forLeader(String self, String address) {
         for (PeerStatus peer : statuses.values()) {
             if (!peer.leader().isEmpty())
                 return "it gets no heartbeats from the leader: %s follows %s, but this node does not hear from it."
                         .formatted(peer.id(), peer.leader());
         }
-        if (couldElect(this::worthOf)) return forPledges(address) instanceof String wait ? wait : forElection();
+        if (couldElect(this::worthOf)) return forPledges(address) instanceof String wait ? wait : forElection(self);
 
         List<String> away = those(voter -> standingOf(voter) == null);
         List<String> lost = those(voter -> standingOf(voter) == Standing.LOST_DATA);
@@ -76,14 +76,25 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
     }
 
     /** A voter that is unfit to lead mostly votes all the same, but not if its read hangs under Raft's lock. */
-    private String forElection() {
+    private String forElection(String self) {
         List<String> unfit = those(voter -> statuses.get(voter) instanceof PeerStatus status
                 && status.health() == Health.IMPAIRED
                 && !couldElectWithout(voter));
-        if (unfit.isEmpty() || voters.all().size() == 1) return "an election is due. No action is needed.";
+        if (unfit.isEmpty() || voters.all().size() == 1) return forWinner(self);
         return ("an election is due, and needs the vote of %s, which is unfit to lead. If this lasts, see `unfitToLead` in "
                         + "that node's status. A read that has not returned can keep its vote back: check the device.")
                 .formatted(names(unfit));
+    }
+
+    /** This node knows only whom it reaches itself. The voters that could win may not reach each other. */
+    private String forWinner(String self) {
+        List<String> winners = those(voter -> standingOf(voter) != null
+                && statuses.get(voter) instanceof PeerStatus candidate
+                && couldElect(candidate, this::worthOf));
+        if (winners.contains(self)) return "an election is due. No action is needed.";
+        return ("an election is due, which this node cannot win, but %s could. If this lasts, none of those reaches a majority: "
+                        + "their status says whom they miss.")
+                .formatted(names(winners));
     }
 
     private boolean couldElectWithout(String voter) {

@@ -65,7 +65,9 @@ record NotReadyReason(Voter voter, VoterContext context, ConsensusTicker ticker)
         if (candidacy.log() == Candidacy.Log.OWNERLESS && wait.couldElectOnceAdopted())
             return NotReadyMessages.ownerless(folder);
         String named = candidacy.mayVote(context.self().standing()) ? "FOLDER" : folder.toString();
-        return wait.forAdoption(named, address) instanceof String advice ? advice : wait.forLeader(address);
+        return wait.forAdoption(named, address) instanceof String advice
+                ? advice
+                : wait.forLeader(context.id(), address);
     }
 
     /** A removal leaves the barrier that once confirmed this node in the others' logs. Only old disks lose it. */

@@ -7,6 +7,7 @@ import io.kestrel.model.NodeStatus;
 import io.kestrel.model.UnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,30 @@ class FailoverTest {
             next.stop();
             cluster.commit("b");
             cluster.assertAllHold("a", "b");
+        }
+    }
+
+    @Test
+    void aVoterThatAloneReachesAMajoritySaysThatItsLogIsTooShort() {
+        try (var cluster = TestCluster.founded(directory, 5)) {
+            TestNode hub = cluster.others(cluster.leader()).getFirst();
+            List<TestNode> spokes = cluster.others(hub);
+            hub.stop();
+            cluster.commitAmong(spokes, "a");
+            cluster.await(
+                    "all others to have it",
+                    () -> spokes.stream().allMatch(node -> node.applied().keys.contains("a")));
+            for (TestNode one : spokes)
+                spokes.stream().filter(other -> !other.equals(one)).forEach(other -> cluster.cut(one, other));
+            cluster.await(
+                    "no leader",
+                    () -> spokes.stream().allMatch(node -> node.consensus().leader() == null));
+
+            hub.start();
+
+            cluster.await("it to say why it waits", () -> hub.waitingFor().contains("this node cannot win"));
+            cluster.wires.mend();
+            cluster.assertAllHold("a");
         }
     }
 

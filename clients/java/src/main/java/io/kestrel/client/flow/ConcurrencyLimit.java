@@ -2,8 +2,10 @@ package io.kestrel.client.flow;
 
 import io.kestrel.model.AppendResult.Refused;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits a client's calls and decisions in flight, so that the excess of an overload stays in the client, where waiting and
@@ -89,6 +91,12 @@ public final class ConcurrencyLimit {
     private volatile boolean full;
     private volatile boolean refusedLately;
 
+    private volatile Refused refusal = OVERLOADED;
+    /** Why the latest attempt failed, unless one of its kind has been answered since, or it was for an overload. */
+    private @Nullable String obstacle;
+
+    private boolean obstructsAppends;
+
     public ConcurrencyLimit(boolean shedsExcess, LongSupplier clock) {
         this.clock = clock;
         this.reviewedNanos = clock.getAsLong();
@@ -103,6 +111,25 @@ public final class ConcurrencyLimit {
         if (!full) return false;
         if (!refusedLately) refusedLately = true;
         return true;
+    }
+
+    /** For the calls that are not sent. A queue also forms behind full disks or a lost majority, and their callers should hear that. */
+    public Refused refusal() {
+        return refusal;
+    }
+
+    public void onAttemptFailed(boolean ofAnAppend, String reason) {
+        obstructsAppends = ofAnAppend;
+        noteObstacle(reason.contains("overloaded") ? null : reason);
+    }
+
+    private void noteObstacle(@Nullable String reason) {
+        if (Objects.equals(reason, obstacle)) return;
+        obstacle = reason;
+        refusal = reason == null
+                ? OVERLOADED
+                : new Refused(
+                        "the call was not sent, since earlier ones still wait: " + reason, OVERLOADED.retryAfter());
     }
 
     /** How much longer than at their quickest the latest answers took. */
@@ -168,6 +195,7 @@ public final class ConcurrencyLimit {
 
     /** Not for a Conflict, which the leader may have held until its turn. */
     public void onAnswer(boolean toAppend, long tookNanos) {
+        if (obstacle != null && toAppend == obstructsAppends) noteObstacle(null);
         boolean prompt = (toAppend ? appends : reads).add(tookNanos);
         // With no branch on the queue, for the reason that NotInlined gives.
         if (prompt && cautiousReviews == 0 && !isCongested()) limit += Math.min(1, waiting.size());
@@ -256,7 +284,7 @@ public final class ConcurrencyLimit {
         calmPeriods = overloaded ? 0 : calmPeriods + 1;
         refusedLately = false;
         // Serving the oldest would keep every later call waiting for seconds after the load has eased.
-        while (overloaded && waiting.size() > limit) waiting.remove().task().giveUp(OVERLOADED);
+        while (overloaded && waiting.size() > limit) waiting.remove().task().giveUp(refusal);
         waitingBefore = waiting.size();
         served = 0;
         periodBeganNanos = reviewedNanos;
@@ -289,7 +317,7 @@ public final class ConcurrencyLimit {
         try {
             while (inFlight < limit && !waiting.isEmpty()) {
                 FairQueue.Waiting next = waiting.remove();
-                if (next.task().isDone() || isTooLate(next)) next.task().giveUp(OVERLOADED);
+                if (next.task().isDone() || isTooLate(next)) next.task().giveUp(refusal);
                 else start(next.task());
             }
         } finally {

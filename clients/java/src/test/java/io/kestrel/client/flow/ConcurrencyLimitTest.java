@@ -30,6 +30,7 @@ class ConcurrencyLimitTest {
     private long nowNanos;
     private ConcurrencyLimit limit = new ConcurrencyLimit(true, () -> nowNanos);
     private int refused;
+    private @Nullable Refused lastRefusal;
 
     /** Those of the refused that had been let into the queue. */
     private int dropped;
@@ -312,6 +313,21 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    void callsThatQueueBehindAFullDiskAreToldOfThatUntilAnAppendIsAnswered() {
+        offer(ConcurrencyLimit.INITIAL);
+        limit.onAttemptFailed(true, "its disk is full");
+        limit.onAnswer(false, MILLI);
+        limit.offer(new Plain(nowNanos + MILLI));
+        pass(100);
+
+        assertThat(String.valueOf(lastRefusal))
+                .contains("not sent", "disk is full")
+                .doesNotContain("overloaded");
+        limit.onAnswer(true, MILLI);
+        assertThat(limit.refusal()).isEqualTo(ConcurrencyLimit.OVERLOADED);
+    }
+
+    @Test
     void aNewLeaderMayServeHalfTheLoadForAFewSeconds() {
         congest();
         limit.onNewLeader();
@@ -546,6 +562,7 @@ class ConcurrencyLimitTest {
         public void giveUp(@Nullable Refused why) {
             refused++;
             dropped++;
+            lastRefusal = why;
             end();
         }
     }
