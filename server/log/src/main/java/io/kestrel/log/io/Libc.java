@@ -64,6 +64,8 @@ final class Libc {
         static final long GET_ATTRIBUTES = SET_ATTRIBUTES + 1;
         static final long BYTES = 48;
         static final int POLICY_AT = 4;
+        static final int FLAGS_AT = 8;
+        static final long RESET_ON_FORK = 1;
         static final int SLICE_AT = 24;
         static final int USUAL_POLICY = 0;
         static final @Nullable MethodHandle SYSCALL = linkIfPresent(
@@ -134,7 +136,7 @@ final class Libc {
     }
 
     /** Its priority stays, as does all of a policy that an operator has chosen. A refusal is ignored. */
-    static void setSliceOfThisThread(long nanos) {
+    static void setSliceOfThisThread(long nanos, boolean isInherited) {
         if (Scheduling.SYSCALL == null
                 || Scheduling.SET_ATTRIBUTES == 0
                 || Thread.currentThread().isVirtual()) return;
@@ -144,6 +146,7 @@ final class Libc {
                     Scheduling.SYSCALL.invokeExact(Scheduling.GET_ATTRIBUTES, 0L, attributes, Scheduling.BYTES, 0L);
             if (result != 0 || attributes.get(JAVA_INT, Scheduling.POLICY_AT) != Scheduling.USUAL_POLICY) return;
             attributes.set(JAVA_LONG, Scheduling.SLICE_AT, nanos);
+            if (!isInherited) attributes.set(JAVA_LONG, Scheduling.FLAGS_AT, Scheduling.RESET_ON_FORK);
             long _ = (long) Scheduling.SYSCALL.invokeExact(Scheduling.SET_ATTRIBUTES, 0L, attributes, 0L, 0L);
         } catch (Throwable e) {
             throw new IllegalStateException("sched_setattr", e);

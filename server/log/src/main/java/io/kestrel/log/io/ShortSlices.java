@@ -17,7 +17,12 @@ public final class ShortSlices {
     private ShortSlices() {}
 
     public static void forThisThread() {
-        Libc.setSliceOfThisThread(SLICE_NANOS);
+        Libc.setSliceOfThisThread(SLICE_NANOS, true);
+    }
+
+    /** For one that may start threads for background work. Those get the usual slice. */
+    public static void forThisThreadAlone() {
+        Libc.setSliceOfThisThread(SLICE_NANOS, false);
     }
 
     /** For a library's threads, which inherit the slice of the one that starts them. */
@@ -26,7 +31,7 @@ public final class ShortSlices {
         try {
             return start.getAsBoolean();
         } finally {
-            Libc.setSliceOfThisThread(USUAL);
+            Libc.setSliceOfThisThread(USUAL, true);
         }
     }
 }

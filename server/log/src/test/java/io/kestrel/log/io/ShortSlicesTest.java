@@ -32,6 +32,24 @@ class ShortSlicesTest {
         assertThat(scheduling()).containsEntry("se.slice", before.get("se.slice"));
     }
 
+    @Test
+    void aThreadCanKeepItsShortSliceFromThoseThatItStarts() {
+        assumeTrue(Files.exists(SCHEDULING) && scheduling().containsKey("se.slice"), "this system shows no slices");
+        var child = new CompletableFuture<Map<String, String>>();
+
+        Map<String, String> parent = CompletableFuture.supplyAsync(
+                        () -> {
+                            ShortSlices.forThisThreadAlone();
+                            child.completeAsync(ShortSlicesTest::scheduling, task -> new Thread(task).start());
+                            return scheduling();
+                        },
+                        task -> new Thread(task).start())
+                .join();
+
+        assertThat(parent).containsEntry("se.slice", Long.toString(ShortSlices.SLICE_NANOS));
+        assertThat(child.join().get("se.slice")).isNotEqualTo(parent.get("se.slice"));
+    }
+
     private static Map<String, String> scheduling() {
         try (var lines = Files.lines(SCHEDULING)) {
             return lines.map(line -> line.split(":", -1))

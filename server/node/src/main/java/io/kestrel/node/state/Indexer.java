@@ -97,7 +97,7 @@ public final class Indexer implements IndexAudits, AutoCloseable {
         this.failures = failures;
 
         this.onFatal = onFatal;
-        this.loop = new Loop("indexer", this::turn, onFatal);
+        this.loop = Loop.urgent("indexer", this::turn, onFatal);
     }
 
     /** The voters take even turns to flush. Any other node goes by its name. */

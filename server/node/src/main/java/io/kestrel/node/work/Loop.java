@@ -1,10 +1,12 @@
 package io.kestrel.node.work;
 
 import io.kestrel.log.io.Disk;
+import io.kestrel.log.io.ShortSlices;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A thread that owns some state and does a little work each turn. It is never interrupted, because an interrupt closes
@@ -30,9 +32,25 @@ public final class Loop implements Runner {
     private volatile boolean closed;
 
     public Loop(String name, Turn turn, Consumer<Throwable> onFatal) {
+        this(name, turn, onFatal, UnaryOperator.identity());
+    }
+
+    private Loop(String name, Turn turn, Consumer<Throwable> onFatal, UnaryOperator<Runnable> around) {
         this.turn = turn;
         this.onFatal = onFatal;
-        this.thread = Thread.ofPlatform().name("kestrel-" + name).daemon().unstarted(this::run);
+        this.thread = Thread.ofPlatform().name("kestrel-" + name).daemon().unstarted(around.apply(this::run));
+    }
+
+    /** One that appends wait for. It has {@link ShortSlices}. */
+    public static Loop urgent(String name, Turn turn, Consumer<Throwable> onFatal) {
+        return new Loop(name, turn, onFatal, Loop::urgently);
+    }
+
+    static Runnable urgently(Runnable wholeThread) {
+        return () -> {
+            ShortSlices.forThisThreadAlone();
+            wholeThread.run();
+        };
     }
 
     @Override

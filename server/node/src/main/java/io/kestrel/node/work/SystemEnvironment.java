@@ -36,13 +36,14 @@ final class SystemEnvironment implements NodeEnvironment {
 
     @Override
     public Runner newLoop(String name, Loop.Turn turn, Consumer<Throwable> onFatal) {
-        return new Loop(name, turn, onFatal);
+        return Loop.urgent(name, turn, onFatal);
     }
 
     @Override
     public ExecutorService newExecutor(String name, int threads) {
-        ThreadFactory factory =
+        ThreadFactory named =
                 Thread.ofPlatform().name("kestrel-" + name + "-", 0).daemon().factory();
+        ThreadFactory factory = worker -> named.newThread(Loop.urgently(worker));
         return new ThreadPoolExecutor(
                 threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory, (late, _) -> late.run());
     }
