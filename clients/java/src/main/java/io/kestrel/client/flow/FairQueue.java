@@ -2,15 +2,16 @@ package io.kestrel.client.flow;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Start-time fair queueing, with tags as the flows. A task is ranked behind every waiting one that shares a tag with it, and
  * otherwise comes next. So a crowd on one tag keeps its order of arrival, and nobody else waits behind it.
+ *
+ * <p>Tags are known by their hashes alone, so that a backlog holds and reads no object for each. Two with one hash share a line.
  */
 final class FairQueue {
     record Waiting(Task task, long sinceNanos) {}
@@ -36,11 +37,21 @@ final class FairQueue {
         }
     }
 
-    private Map<String, Rank> lastRankOfTag = new HashMap<>();
+    private static final int LEAST_SLOTS = 64;
+
+    /** So that nobody can choose tags that fill one stretch of slots. */
+    private static final int SEED = ThreadLocalRandom.current().nextInt();
+
+    private static final int GOLDEN_RATIO = 0x9E3779B9;
+
+    // The last rank of each tag, in an open-addressed table. A slot with no rank is free.
+    private int[] hashes = new int[LEAST_SLOTS];
+    private @Nullable Rank[] lastRanks = new Rank[LEAST_SLOTS];
+    private int slotsUsed;
+
     private Rank served = new Rank(0);
     private long lastRank;
     private int size;
-    private int tagsKept;
 
     int size() {
         return size;
@@ -55,10 +66,11 @@ final class FairQueue {
         task.addTagsTo(tags);
         Rank behind = served;
         for (String tag : tags) {
-            Rank last = lastRankOfTag.getOrDefault(tag, served);
-            if (last.number > behind.number) behind = last;
+            Rank last = lastRanks[slotOf(tag.hashCode())];
+            if (last != null && last.number > behind.number) behind = last;
         }
-        for (String tag : tags) lastRankOfTag.put(tag, behind.next());
+        if (2 * (slotsUsed + tags.size()) > hashes.length) keepWaitingTags(tags.size());
+        for (String tag : tags) put(tag.hashCode(), behind.next());
         behind.next().tasks.add(new Waiting(task, nowNanos));
         lastRank = Math.max(lastRank, behind.number + 1);
         size++;
@@ -74,7 +86,7 @@ final class FairQueue {
         List<String> tags = new ArrayList<>();
         task.addTagsTo(tags);
         for (String tag : tags) {
-            Rank last = lastRankOfTag.get(tag);
+            Rank last = lastRanks[slotOf(tag.hashCode())];
             if (last != null && !last.isServed()) return false;
         }
         return true;
@@ -91,11 +103,41 @@ final class FairQueue {
         return served.tasks.remove();
     }
 
+    /** Frees the room that a backlog took, once it has gone. */
     void forgetServedTags() {
-        // Each walk is paid for by as many new tags, however long the backlog lasts.
-        if (lastRankOfTag.isEmpty() || (size > 0 && lastRankOfTag.size() < 2 * tagsKept)) return;
-        if (size == 0) lastRankOfTag = new HashMap<>();
-        else lastRankOfTag.values().removeIf(Rank::isServed);
-        tagsKept = lastRankOfTag.size();
+        if (size == 0 && slotsUsed > 0) keepWaitingTags(0);
+    }
+
+    /** Each walk is paid for by as many new tags, however long the backlog lasts. */
+    private void keepWaitingTags(int roomForMore) {
+        int[] oldHashes = hashes;
+        @Nullable Rank[] oldRanks = lastRanks;
+        int wanted = roomForMore;
+        for (Rank rank : oldRanks) {
+            if (rank != null && !rank.isServed()) wanted++;
+        }
+        hashes = new int[Math.max(LEAST_SLOTS, 8 * Integer.highestOneBit(wanted))];
+        lastRanks = new Rank[hashes.length];
+        slotsUsed = 0;
+        for (int i = 0; i < oldRanks.length; i++) {
+            Rank rank = oldRanks[i];
+            if (rank != null && !rank.isServed()) put(oldHashes[i], rank);
+        }
+    }
+
+    private void put(int hash, Rank rank) {
+        int slot = slotOf(hash);
+        if (lastRanks[slot] == null) slotsUsed++;
+        hashes[slot] = hash;
+        lastRanks[slot] = rank;
+    }
+
+    /** The slot that has this hash, or else the free one that it would take. */
+    private int slotOf(int hash) {
+        int mask = hashes.length - 1;
+        int mixed = (hash ^ SEED) * GOLDEN_RATIO;
+        int slot = ((mixed ^ (mixed >>> 15)) * GOLDEN_RATIO) >>> Integer.numberOfLeadingZeros(mask);
+        while (lastRanks[slot] != null && hashes[slot] != hash) slot = (slot + 1) & mask;
+        return slot;
     }
 }
