@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.decision.Decider;
 import io.kestrel.client.decision.Decision;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.client.decision.PendingDecision;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of {@link KestrelClient}, which describes them, without blocking. Futures complete on the client's event
@@ -37,10 +39,14 @@ public final class AsyncClient {
     private final Duration timeout;
     private final AppendCall.Options options;
 
+    /** Null in one that is {@link #onlyIn} a history, which is mostly made for a single append. */
+    private final @Nullable Decider decider;
+
     AsyncClient(ClusterRoute route, Duration timeout, AppendCall.Options options) {
         this.options = options;
         this.route = route;
         this.timeout = timeout;
+        this.decider = options.onlyIn() == null ? route.decider(options) : null;
     }
 
     /** This future never fails. */
@@ -68,8 +74,11 @@ public final class AsyncClient {
 
     /** This future fails only if the decision's own code throws. */
     public <R> CompletableFuture<Outcome<R>> decide(Decision<R> decision) {
-        PendingDecision<R> call =
-                new PendingDecision<>(route.decider(options), decision, Traces.capture(), Route.deadline(timeout));
+        PendingDecision<R> call = new PendingDecision<>(
+                decider != null ? decider : route.decider(options),
+                decision,
+                Traces.capture(),
+                Route.deadline(timeout));
         Refused refusal = route.refusalOfNewWrites();
         if (refusal == null) return route.loop.submit(call, call.outcome);
         call.giveUp(refusal);
