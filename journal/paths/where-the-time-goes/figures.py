@@ -37,7 +37,7 @@ def main() -> int:
         print(bench.stderr[-MOST_CHARACTERS:])
         return bench.returncode
     figures = json.loads(bench.stdout)
-    left_out = {"stages", "waitingThreads", "notes", "targets", "report", "summary"}
+    left_out = {"stages", "waitingThreads", "notes", "targets", "lostNodes"}
     texts = [f"{name} {table(value)}" for name, value in figures.items() if value is not None and name not in left_out]
     print(" ".join(sorted(texts, key=lambda text: len(text) > 150))[:MOST_CHARACTERS])
     return bench.returncode

@@ -36,6 +36,16 @@ def threads(watcher: Watch, first: Second, last: Second, most: int) -> list[str]
     return lines
 
 
+def switches(watcher: Watch) -> Counter[str]:
+    """Voluntary context switches so far, of all event loops together."""
+    counts: Counter[str] = Counter()
+    for (process, task), (name, _, _) in watcher.threads.items():
+        status = read(f"/proc/{watcher.pids[process]}/task/{task}/status") if name in ("client", "gateway") else ""
+        if found := re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE):
+            counts[watcher.role(process)] += int(found[1])
+    return counts
+
+
 def around_the_crowd(watcher: Watch, folder: Path, crowd: float) -> list[str]:
     """Times are in seconds from the crowd's start."""
     near = [s for s in watcher.seconds if -0.6 < s.at - crowd < 2.6]
@@ -126,11 +136,12 @@ def main() -> None:
             moments = [5, half - 1, half, half + 2, half + 6]
             if mode == "crowd":
                 moments += [half + step / 3 for step in (-1, 1, 2, 3, 4, 5, 7)]
-            at, idle_ticks = {}, {}
+            at, idle_ticks, naps = {}, {}, {}
             for moment in sorted(moments):
                 time.sleep(max(0, begin + moment - time.monotonic()))
                 watcher.sample()
                 at[moment] = watcher.seconds[-1]
+                naps[moment] = switches(watcher)
                 cpus = [line.split() for line in read("/proc/stat").splitlines() if re.match(r"cpu\d", line)]
                 idle_ticks[moment] = [int(cpu[4]) + int(cpu[5]) for cpu in cpus]
             waits = [line.partition("p99 ms:")[2] for line in read(progress.name).splitlines() if "p99 ms:" in line][-16:]
@@ -151,7 +162,10 @@ def main() -> None:
         print("rush", watcher.stages(at[half - 1], at[half + 2]))
         print("\n".join(threads(watcher, at[half], at[half + 2], 10 if mode == "crowd" else 7)))
         idle = zip(idle_ticks[half], idle_ticks[half + 2], strict=True)
-        print("idle%", *((after - before) // 2 for before, after in idle))
+        if mode == "crowd":
+            print("idle%", *((after - before) // 2 for before, after in idle))
+        for a, b in ((5, half - 1), (half, half + 2)):
+            print("naps/s", *(f"{role} {n / (b - a):.0f}" for role, n in (naps[b] - naps[a]).items()), end=" ")
         print("kReads", (at[half - 1].disk[0] - first.disk[0]) // int(1000 * (half - 6)))
         print("\n".join(around_the_crowd(watcher, folder, begin + half)[mode != "crowd" :]))
 
