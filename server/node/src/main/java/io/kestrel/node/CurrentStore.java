@@ -140,6 +140,11 @@ record CurrentStore(Supplier<EventStore> current, Supplier<@Nullable String> why
     }
 
     @Override
+    public double scanShare() {
+        return current.get().scanShare();
+    }
+
+    @Override
     public boolean defersToOthers() {
         return current.get().defersToOthers();
     }

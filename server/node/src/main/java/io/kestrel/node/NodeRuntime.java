@@ -209,7 +209,7 @@ final class NodeRuntime implements AutoCloseable {
         BooleanSupplier beingCopied = follows
                 ? () -> false
                 : own(new FileService(
-                        config.folder(), state, consensus, network, traffic.newAppendWaits(), config.onFatal()))
+                        config.folder(), state, consensus, network, traffic.usualWaits(), config.onFatal()))
                         ::isGivingSegments;
         DiskUpkeep disk = own(new DiskUpkeep(config, state, consensus, beingCopied));
         Runnable onNewVerdict = () -> restart.accept(new Restart.NewVerdict());

@@ -158,6 +158,11 @@ record NodeStore(
     }
 
     @Override
+    public double scanShare() {
+        return report.traffic().scanShare();
+    }
+
+    @Override
     public boolean defersToOthers() {
         return report.state().readiness().defersToOthers() || report.consensus().isSlow();
     }

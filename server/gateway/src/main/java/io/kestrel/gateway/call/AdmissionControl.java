@@ -82,6 +82,7 @@ public final class AdmissionControl {
     final TracedResend resends = new TracedResend();
     private final CursorGuard cursors;
     private final PagePool pages;
+    private final ScanBudgets scans;
     private final ContactCheck contact;
     private final CrowdGate crowds;
     private final AtomicLong clients = new AtomicLong();
@@ -122,6 +123,8 @@ public final class AdmissionControl {
         this.reserve = new MemoryAccount(memory.totalBytes() / RESERVE_PART, 0);
         this.anonymous = newGroups(false);
         this.pages = new PagePool(memory.newGroup(false));
+        this.scans = new ScanBudgets(
+                Runtime.getRuntime().availableProcessors(), store::scanShare, System::nanoTime, LockSupport::parkNanos);
         this.crowds = new CrowdGate(new CrowdHost(store, unanswered));
         long ownClient = clients.incrementAndGet();
         this.contact = new ContactCheck(
@@ -146,6 +149,10 @@ public final class AdmissionControl {
 
     ContactCheck contact() {
         return contact;
+    }
+
+    ScanBudgets scans() {
+        return scans;
     }
 
     PagePool pages() {

@@ -460,7 +460,8 @@ public final class Call {
     /** As {@link #scan}, for events of which the caller will be told nothing but a position. */
     public boolean scanBeyondScope(Snapshot snapshot, Selection selection, PageSink sink) {
         var sentAtNanos = new AtomicLong(System.nanoTime());
-        try (PagePool.Slot slot = openSlot(keepAlive(sentAtNanos, () -> sink.accept(List.of(), false)))) {
+        try (PagePool.Slot slot = openSlot(keepAlive(sentAtNanos, () -> sink.accept(List.of(), false)));
+                ScanBudgets.Stream budget = admission.scans().open(caller.token(), slot::requireOpen)) {
             // The timeout bounds the wait for the start of an answer.
             if (!hasScanned) slot.beginBy(caller.deadlineNanos());
             hasScanned = true;
@@ -484,6 +485,7 @@ public final class Call {
                                         ? searchedTo
                                         : events.getLast().position())
                         .limit(left);
+                if (budget.isHeldBack()) budget.pay(AnswerSize.of(events), slot.searchNanos());
             }
         }
     }

@@ -185,6 +185,7 @@ final class PagePool {
         private volatile long readAtNanos;
         private volatile boolean sending;
         private boolean catchingUp;
+        private long searchNanos;
         private OptionalLong beginByNanos = OptionalLong.empty();
         boolean takesBlocks;
 
@@ -212,13 +213,26 @@ final class PagePool {
             if (catchingUp) awaitLongTurn();
             try {
                 matches = readWithRoom(
-                        () -> inTurn(page, nanosUntil(beginByNanos)), read -> AnswerSize.of(read.events()));
+                        () -> inTurn(() -> timed(page), nanosUntil(beginByNanos)),
+                        read -> AnswerSize.of(read.events()));
             } finally {
                 if (catchingUp) longReaders.release();
                 beginByNanos = OptionalLong.empty();
             }
             catchingUp = matches.truncated();
             return matches;
+        }
+
+        private Matches timed(Supplier<Matches> page) {
+            long beganNanos = System.nanoTime();
+            Matches matches = page.get();
+            searchNanos = System.nanoTime() - beganNanos;
+            return matches;
+        }
+
+        /** How long the last page took once it had its turn. */
+        long searchNanos() {
+            return searchNanos;
         }
 
         /** For a page that another thread reads. It queues as a stream that is catching up does, and holds up no short read. */

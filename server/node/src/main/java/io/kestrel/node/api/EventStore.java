@@ -107,6 +107,11 @@ public interface EventStore {
         return 0;
     }
 
+    /** The share of the cores that one token's crowd of scans may have now, so that appends do not wait for it. 1 for no limit. */
+    default double scanShare() {
+        return 1;
+    }
+
     /** Whether a client that has a choice should use another node, although this one is ready. */
     default boolean defersToOthers() {
         return false;

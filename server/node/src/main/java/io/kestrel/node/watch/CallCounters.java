@@ -20,6 +20,8 @@ public final class CallCounters {
     private final LongAdder readsFailed = new LongAdder();
     private final SampledTimer appendWaits = new SampledTimer(System::nanoTime);
     private final SampledTimer readWaits = new SampledTimer(System::nanoTime);
+    private final AppendWaits usualWaits = new AppendWaits(appendWaits::count, appendWaits::sumMicros);
+    private final ScanShare scanShare = new ScanShare(usualWaits::report, System.nanoTime());
 
     public CompletableFuture<List<AppendResult>> append(CompletableFuture<List<AppendResult>> answers) {
         appendWaits.watch(answers);
@@ -38,8 +40,13 @@ public final class CallCounters {
         readsAnswered.increment();
     }
 
-    public AppendWaits newAppendWaits() {
-        return new AppendWaits(appendWaits::count, appendWaits::sumMicros);
+    /** Somebody must sample them. */
+    public AppendWaits usualWaits() {
+        return usualWaits;
+    }
+
+    public double scanShare() {
+        return scanShare.at(System.nanoTime());
     }
 
     public Map<String, Object> details() {
