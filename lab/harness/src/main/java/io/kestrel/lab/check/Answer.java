@@ -62,6 +62,15 @@ public sealed interface Answer {
                 long position) {
             this(limit, rule, tag, balance, atMost, position, false, null);
         }
+
+        public static Ground noneFitsAt(long position) {
+            return new Ground(null, null, "(none fits)", 0, 0, position);
+        }
+
+        boolean saysNoneFits() {
+            return equals(noneFitsAt(position));
+        }
+
         /** {@link ConsumerCheck} judges the receipt. */
         public static final Ground STALE_RECEIPT = new Ground(null, null, "", 0, 0, 0);
     }

@@ -69,6 +69,8 @@ record Census(Verdict verdict) {
 
     private void count(Fact.Request request) {
         verdict.tally(request.members().size() > 1 ? "appends: groups" : "appends: alone", 1);
+        if (request.members().getFirst().pick() instanceof Picking pick
+                && !pick.picked().isEmpty()) verdict.tally("picks: committed", 1);
         for (Fact.Attempt attempt : request.attempts()) {
             verdict.tally("attempts: " + attempt.call().route(), 1);
             if (attempt.neverSent()) verdict.tally("attempts with a key never sent before", 1);
@@ -82,6 +84,7 @@ record Census(Verdict verdict) {
             case Answer.BrokenGuard _ -> "Conflict on a clause";
             case Answer.FailedMember _ -> "Conflict on a member";
             case Answer.Declined declined when declined.duplicate() -> "Declined again";
+            case Answer.Declined declined when declined.ground().saysNoneFits() -> "Declined as none fits";
             case Answer.Declined declined when declined.ground().lateAt() != null -> "Declined by a deadline";
             case Answer.Declined declined when declined.ground().missingAmount() -> "Declined for lack of an amount";
             case Answer.Declined declined when declined.ground().rule() != null -> "Declined by a rule";

@@ -12,6 +12,14 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
         for (int index = 0; index < request.members().size(); index++) {
             var member = new Judged(request, index);
             checkLanding(member);
+            if (member.member().pick() instanceof Picking pick) {
+                require(Promise.ONCE, pick.hasOneOutcome(), member, () -> "was told of different picked tags");
+                require(
+                        Promise.NOTHING_INVENTED,
+                        pick.hasGotARun(),
+                        member,
+                        () -> "has picked what it did not ask for");
+            }
             for (Fact.Attempt attempt : request.attempts()) checkAnswer(member, attempt);
         }
     }
@@ -120,6 +128,7 @@ record DeclineCheck(FinalLog log, Survey survey, RuleHistory rules, Verdict verd
         if (guards.anyMatch(guard -> log.count(guard.filter(), guard.after(), position) > guard.tolerate()))
             return false;
         if (member.caps().stream().anyMatch(cap -> cap.isMalformedFor(member.labels()))) return false;
+        if (ground.saysNoneFits()) return member.pick() instanceof Picking pick && !pick.fitsAt(log, position);
         if (ground.lateAt() instanceof Long timestamp) return wasLate(judged, timestamp, position);
         Integer limit = ground.limit();
         if (limit != null)

@@ -87,6 +87,7 @@ public sealed interface Fact {
      * @param events their digests
      * @param labels of the events, unless the answers show that nothing can have been Declined or Invalid
      * @param committedEarlier another request has committed this very append, so here it can only be a duplicate
+     * @param pick if it has one, {@code events} are those that its answers say it became
      */
     record Member(
             String key,
@@ -95,7 +96,8 @@ public sealed interface Fact {
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Cap> caps,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<Labels> labels,
             boolean committedEarlier,
-            @Nullable Long notAfter) {
+            @Nullable Long notAfter,
+            @Nullable Picking pick) {
         public Member(
                 String key,
                 long[] events,
@@ -103,7 +105,11 @@ public sealed interface Fact {
                 List<Cap> caps,
                 List<Labels> labels,
                 boolean committedEarlier) {
-            this(key, events, guards, caps, labels, committedEarlier, null);
+            this(key, events, guards, caps, labels, committedEarlier, null, null);
+        }
+
+        public Member picking(Picking from) {
+            return new Member(key, events, guards, caps, labels, committedEarlier, notAfter, from);
         }
     }
 

@@ -14,6 +14,7 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Matches;
+import io.kestrel.model.Pick;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -52,6 +53,8 @@ public final class HttpBodies {
         if (!append.limits().isEmpty())
             json.put("limits", append.limits().stream().map(HttpBodies::limit).toList());
         if (append.extras().followUp() instanceof FollowUp followUp) json.put("followUp", followUp(followUp));
+        if (append.extras().pick() instanceof Pick pick)
+            json.put("pick", Map.of("pools", pick.pools(), "count", pick.count()));
         return json;
     }
 
@@ -116,7 +119,8 @@ public final class HttpBodies {
         return new AppendResult.Committed(
                 position(answer, "first"),
                 position(answer, "last"),
-                answer.path("duplicate").asBoolean());
+                answer.path("duplicate").asBoolean(),
+                answer.path("picked").valueStream().map(JsonNode::asText).toList());
     }
 
     public static AppendResult.Declined toDeclined(JsonNode answer) {
@@ -126,6 +130,12 @@ public final class HttpBodies {
         AppendResult.Reason reason = new AppendResult.Abandoned();
         if (answer.has("staleReceipt"))
             reason = new AppendResult.StaleReceipt(answer.path("consumer").asText());
+        if (answer.has("noneFits")) reason = new AppendResult.NoneFits();
+        if (answer.has("pool"))
+            reason = new AppendResult.UnusablePool(
+                    answer.get("pool").asText(),
+                    AppendResult.UnusablePool.Problem.valueOf(
+                            answer.get("problem").asText().toUpperCase(Locale.ROOT)));
         if (answer.has("limit"))
             reason = new AppendResult.BrokenLimit(answer.get("limit").asInt(), tag, balance, atMost);
         if (answer.has("rule"))
@@ -226,6 +236,7 @@ public final class HttpBodies {
                 event.metadata()));
         if (event.id() != null) json.put("id", event.id().toString());
         if (!event.amounts().isEmpty()) json.put("amounts", event.amounts());
+        if (event.perPicked()) json.put("perPicked", true);
         return json;
     }
 

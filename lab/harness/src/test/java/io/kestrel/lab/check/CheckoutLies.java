@@ -34,6 +34,9 @@ final class CheckoutLies {
         s.request(card(s, "Loaded", Map.of("card", 1L), TIMESTAMP - 1), late(s));
         s.request(card(s, "Charged", Map.of(), null), missingAmount(s));
         readSum(s, 100);
+        s.request(pick(s, 2, List.of()), noneFits(s));
+        Fact.Member single = pick(s, 1, List.of(List.of("a"), List.of("a")));
+        s.request(single, s.commit(single));
     }
 
     static Stream<Lie> all() {
@@ -88,6 +91,18 @@ final class CheckoutLies {
                         Promise.DECLINED_IS_TRUE,
                         "late at the very deadline",
                         s -> s.request(card(s, "Loaded", Map.of(), TIMESTAMP), late(s))),
+                new Lie(
+                        Promise.DECLINED_IS_TRUE,
+                        "none fits, beside a free seat",
+                        s -> s.request(pick(s, 1, List.of()), noneFits(s))),
+                new Lie(Promise.NOTHING_INVENTED, "a pick across a gap", s -> {
+                    Fact.Member pair = pick(s, 2, List.of(List.of("a", "b")));
+                    s.request(pair, s.commit(pair));
+                }),
+                new Lie(Promise.ONCE, "a resend that names another seat", s -> {
+                    Fact.Member single = pick(s, 1, List.of(List.of("a"), List.of("b")));
+                    s.request(single, s.commit(single));
+                }),
                 new Lie(Promise.ONE_ORDER, "a count in place of a sum", s -> {
                     load(s, 100);
                     readSum(s, 1);
@@ -105,6 +120,18 @@ final class CheckoutLies {
         long[] events = s.member("", 1).events();
         s.add(new Fact.Scheduled(carrier, 0, afterMillis, events, unless));
         if (commits) s.put(events[0]);
+    }
+
+    /** From a row whose middle seat is sold. */
+    private static Fact.Member pick(Script s, int count, List<List<String>> picked) {
+        hold(s);
+        var rule = new CapRule("seats", "", true, Set.of("Sold"), Set.of(), 1);
+        return s.member("pick-" + s.now(), 1)
+                .picking(new Picking(List.of(List.of("a", "seat", "b")), count, rule, picked));
+    }
+
+    private static Answer noneFits(Script s) {
+        return new Answer.Declined(Answer.Ground.noneFitsAt(s.log.size()), false);
     }
 
     private static Filter onCard(String type) {
@@ -128,7 +155,7 @@ final class CheckoutLies {
             Script s, String type, Map<String, Long> amounts, @Nullable Long notAfter, Cap... caps) {
         Fact.Member plain = s.member("card-" + s.now(), 1);
         List<Labels> labels = List.of(new Labels(type, List.of("card"), amounts));
-        return new Fact.Member(plain.key(), plain.events(), List.of(), List.of(caps), labels, false, notAfter);
+        return new Fact.Member(plain.key(), plain.events(), List.of(), List.of(caps), labels, false, notAfter, null);
     }
 
     private static void commit(Script s, Fact.Member member) {

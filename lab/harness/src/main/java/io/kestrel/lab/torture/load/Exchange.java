@@ -4,11 +4,16 @@ import io.kestrel.lab.check.Answer;
 import io.kestrel.lab.check.Call;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.check.HistoryWriter;
+import io.kestrel.lab.check.Picking;
+import io.kestrel.lab.check.PoolModel;
 import io.kestrel.model.Append;
 import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
 import io.kestrel.model.Group;
+import io.kestrel.model.Rule;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -21,6 +26,8 @@ final class Exchange {
     private final AtomicBoolean markNextAttempt = new AtomicBoolean();
     private final List<Fact.Attempt> attempts = new CopyOnWriteArrayList<>();
     private volatile @Nullable AppendResult outcome;
+    private final List<List<String>> picked = new CopyOnWriteArrayList<>();
+    private @Nullable Picking pools;
 
     Exchange(Append append) {
         this(Group.of(append), -1);
@@ -36,6 +43,14 @@ final class Exchange {
     static Exchange neverSent(Append append) {
         var exchange = new Exchange(append);
         exchange.markNextAttempt.set(true);
+        return exchange;
+    }
+
+    /** @param rows of the pools that its pick names */
+    static Exchange picking(Append append, List<List<String>> rows, Rule rule) {
+        var exchange = new Exchange(append);
+        int count = Objects.requireNonNull(append.extras().pick()).count();
+        exchange.pools = new Picking(rows, count, Facts.rule(rule), exchange.picked);
         return exchange;
     }
 
@@ -57,6 +72,7 @@ final class Exchange {
         List<AppendResult> results = append.apply(sent, timeout);
         var call = new Call(door.node(), door.route(), start, history.now());
         List<Answer> answers = results.stream().map(Facts::answer).toList();
+        if (pools != null && results.getFirst() instanceof AppendResult.Committed done) picked.add(done.picked());
         attempts.add(new Fact.Attempt(call, timeout.toMillis(), answers, marked));
         if (answers.getFirst().settles()) outcome = results.getFirst();
         return results;
@@ -75,6 +91,16 @@ final class Exchange {
     }
 
     Fact.Request toFact() {
+        if (pools instanceof Picking pick) {
+            Append sent = group.members().getFirst();
+            List<Event> events = picked.isEmpty() ? List.of() : PoolModel.expand(sent.events(), picked.getFirst());
+            Append committed = events.isEmpty() ? sent : Append.of(events).withKey(sent.key());
+            List<Answer> answers = attempts.stream()
+                    .map(attempt -> attempt.answers().getFirst())
+                    .toList();
+            return new Fact.Request(
+                    List.of(), List.of(Facts.member(committed, answers, false).picking(pick)), List.copyOf(attempts));
+        }
         List<Fact.Member> members = IntStream.range(0, group.members().size())
                 .mapToObj(member -> Facts.member(
                         group.members().get(member),

@@ -74,7 +74,8 @@ public final class Facts {
                 caps,
                 labels,
                 committedEarlier,
-                append.extras().notAfter() instanceof Instant deadline ? deadline.toEpochMilli() : null);
+                append.extras().notAfter() instanceof Instant deadline ? deadline.toEpochMilli() : null,
+                null);
     }
 
     public static Fact.Logged logged(StoredEvent stored) {
@@ -145,8 +146,10 @@ public final class Facts {
                         late.timestamp().toEpochMilli());
             case AppendResult.StaleReceipt _ -> Answer.Ground.STALE_RECEIPT;
             case AppendResult.Abandoned _ -> Answer.Ground.ABANDONED;
-            case AppendResult.NoneFits _, AppendResult.UnusablePool _ ->
-                throw new IllegalStateException("an append with no pick was declined as one: " + declined);
+            case AppendResult.NoneFits _ -> Answer.Ground.noneFitsAt(position);
+            // No rule explains it, and the run picks only from pools that can serve it.
+            case AppendResult.UnusablePool unusable ->
+                new Answer.Ground(null, null, unusable.toString(), 0, 0, position);
         };
     }
 

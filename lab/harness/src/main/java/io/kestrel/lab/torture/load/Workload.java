@@ -114,6 +114,13 @@ public final class Workload implements AutoCloseable {
         cards = new Cards(doors, calls, words, readers, history);
         chargeCards(varied / 8, cards);
         startConsumers(earlierEvents);
+        if (rate > 0) fillHalls(varied / 10, new Halls(doors, calls, words, history));
+    }
+
+    private void fillHalls(int perSecond, Halls halls) {
+        Dice adminDice = dice.split();
+        spawn(errandsUnderWay, () -> halls.open(this::goesOn, adminDice));
+        pace(perSecond, halls::anyErrand);
     }
 
     private void chargeCards(int perSecond, Cards cards) {
