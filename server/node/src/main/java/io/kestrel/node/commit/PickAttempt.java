@@ -3,6 +3,7 @@ package io.kestrel.node.commit;
 import io.kestrel.log.batch.AppendPart;
 import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.PickedPart;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Picked;
@@ -30,7 +31,7 @@ final class PickAttempt {
     /** A larger one is laid out in the fair pool. */
     private static final int MOST_QUICK_NAMES = 256;
 
-    private static final UnavailableException LOST = new UnavailableException("a rival was first", Duration.ZERO);
+    private static final List<AppendResult> LOST = List.of(new Refused("a rival was first", Duration.ZERO));
 
     final PendingAppend request;
     final Choice choice;
@@ -126,7 +127,7 @@ final class PickAttempt {
     /** Ends the ordinary append unjudged, so that the request can have another attempt. */
     void lose(PendingAppend append) {
         isLost = true;
-        append.giveUp(LOST);
+        append.complete(LOST);
         Charge charge = request.caller.charge();
         charge.resize(Math.max(0, charge.bytes() - chargedBytes));
     }

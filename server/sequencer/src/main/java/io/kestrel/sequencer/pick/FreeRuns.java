@@ -97,6 +97,6 @@ final class FreeRuns {
     }
 
     private int span(int node) {
-        return Long.SIZE * words.length >> (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(node));
+        return (Long.SIZE * words.length) >> (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(node));
     }
 }
