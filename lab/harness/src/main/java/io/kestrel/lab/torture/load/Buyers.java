@@ -159,8 +159,10 @@ record Buyers(Doors doors, Calls calls, Vocabulary words, Readers readers) {
         return members.stream().anyMatch(member -> member.key().equals(key)) ? Keys.next() : key;
     }
 
+    /** None with a pick, since that cannot be in a group. */
     private static Optional<Append> committedAppend(Exchange old) {
-        return old.outcome() instanceof AppendResult.Committed
+        return old.outcome() instanceof AppendResult.Committed done
+                        && done.picked().isEmpty()
                 ? Optional.of(old.group().members().getFirst())
                 : Optional.empty();
     }

@@ -154,13 +154,13 @@ final class Calls {
         history.record(exchange.toFact());
     }
 
-    /** Sends an old request again, if one is at hand. It returns none with a pick, which could not go into a group. */
+    /** Sends an old request again, and returns it, if one is at hand. */
     Optional<Exchange> resendAnOldRequest(Dice dice) {
         Exchange old = remembered.getAndSet(dice.below(REMEMBERED), null);
         if (old == null) return Optional.empty();
         attempt(old, doors.any(dice), TIMEOUT);
         record(old);
-        return Optional.of(old).filter(sent -> sent.group().members().getFirst().extras().pick() == null);
+        return Optional.of(old);
     }
 
     Optional<ReadResult> read(Read read, Dice dice) {
