@@ -12,7 +12,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any
 from uuid import UUID
 
-from kestrel_client import AsyncClient, Event, Fact, Facts, FollowUp, Limit, Query, StoredEvent
+from kestrel_client import AsyncClient, Event, Fact, Facts, FollowUp, Limit, Pick, Query, StoredEvent
 
 TIMEOUT_SECONDS = 30
 
@@ -46,6 +46,13 @@ async def charge(client: AsyncClient, call: Json) -> str:
     limit = Limit(Query.of(tags=call["tag"]), at_most=2**53 - 1, sum=True)
     deadline = datetime.now(UTC) + timedelta(seconds=TIMEOUT_SECONDS)
     return str((await client.append(map(event, call["events"]), limits=[limit], not_after=deadline)).last)
+
+
+async def pick(client: AsyncClient, call: Json) -> str:
+    draft = call["events"][0]
+    seated = Event(draft["type"], draft["tags"], draft["data"], per_picked=True)
+    answer = await client.append(seated, pick=Pick(call["pool"], call["count"]))
+    return " ".join([str(answer.last), *answer.picked])
 
 
 async def sum_amounts(client: AsyncClient, call: Json) -> str:
@@ -132,6 +139,7 @@ OPERATIONS: dict[str, Callable[[AsyncClient, Json], Awaitable[str]]] = {
     "subscribe": subscribe,
     "by-time": by_time,
     "balances": balances,
+    "pick": pick,
     "follow": follow,
     "charge": charge,
     "sum": sum_amounts,

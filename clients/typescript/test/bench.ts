@@ -17,6 +17,7 @@ interface Call {
   since: number;
   until: number;
   rule: string;
+  pool: string;
   types: string[];
 }
 
@@ -87,6 +88,11 @@ const operations: Record<string, (call: Call) => Promise<string>> = {
   async charge({ events, tag }) {
     const limits = [{ taken: { tags: [tag] }, atMost: Number.MAX_SAFE_INTEGER, sum: true }];
     return lastPosition(await kestrel.append(events, { limits, notAfter: new Date(Date.now() + TIMEOUT_MILLIS) }));
+  },
+
+  async pick({ events, pool, count }) {
+    const result = await kestrel.append(events, { pick: { pools: [pool], count } });
+    return [lastPosition(result), ...(result.kind === "committed" ? (result.picked ?? []) : [])].join(" ");
   },
 
   sum: async ({ tag }) => String((await kestrel.sum({ tags: [tag] })).sum),

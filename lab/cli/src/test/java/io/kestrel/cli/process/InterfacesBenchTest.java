@@ -17,8 +17,19 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class InterfacesBenchTest {
     private static final List<String> OPERATIONS = List.of(
-            "append", "decide", "read", "subscribe", "follow", "charge", "sum", "follow-up", "by-time", "balances");
-    private static final List<String> NOT_IN_UMADB = List.of("charge", "sum", "follow-up", "by-time", "balances");
+            "append",
+            "decide",
+            "read",
+            "subscribe",
+            "follow",
+            "charge",
+            "sum",
+            "follow-up",
+            "by-time",
+            "balances",
+            "pick");
+    private static final List<String> NOT_IN_UMADB =
+            List.of("charge", "sum", "follow-up", "by-time", "balances", "pick");
     private static final List<String> INTERFACES = List.of("Java", "Python", "TypeScript", "HTTP", "UmaDB");
     private static final List<String> COMMANDS = List.of("export", "import", "backup", "restore");
 

@@ -1,6 +1,7 @@
 package io.kestrel.lab.bench.interfaces;
 
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Event;
 import io.kestrel.model.Selection;
@@ -17,8 +18,12 @@ interface Caller extends AutoCloseable {
     long append(List<Event> events);
 
     /** For an {@linkplain Operation#isNative operation of our own API}. */
-    default long append(Append append) {
+    default Committed commit(Append append) {
         throw new UnsupportedOperationException("this interface appends only events");
+    }
+
+    default long append(Append append) {
+        return commit(append).last().value();
     }
 
     /** Likewise. */

@@ -56,8 +56,8 @@ final class HttpCaller implements Caller {
     }
 
     @Override
-    public long append(Append append) {
-        return position(send(append, deadline()));
+    public AppendResult.Committed commit(Append append) {
+        return committed(send(append, deadline()));
     }
 
     @Override
@@ -199,8 +199,11 @@ final class HttpCaller implements Caller {
     }
 
     private static long position(AppendResult answer) {
-        if (answer instanceof AppendResult.Committed committed)
-            return committed.last().value();
+        return committed(answer).last().value();
+    }
+
+    private static AppendResult.Committed committed(AppendResult answer) {
+        if (answer instanceof AppendResult.Committed committed) return committed;
         throw new ClusterException(answer.toString());
     }
 }

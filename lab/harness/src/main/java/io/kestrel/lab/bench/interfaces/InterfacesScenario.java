@@ -79,9 +79,14 @@ public final class InterfacesScenario implements Scenario {
                 cells.addAll(measureCalls(run, bed, inputs, observer -> operations(inputs, bed.ledger(), observer)));
                 if (!run.report().audited(bed.audit(Rules.STANDARD)).auditPassed()) return;
                 cells.addAll(new Copying(run, bed, size).measure());
-                // Last, so that its rule and its many small events are in no other figure.
+                // Last, so that their rules and their many small events are in no other figure.
                 cells.addAll(measureCalls(
-                        run, bed, inputs, observer -> List.of(new Mapping(inputs, bed.ledger(), observer))));
+                        run,
+                        bed,
+                        inputs,
+                        observer -> List.of(
+                                new Mapping(inputs, bed.ledger(), observer),
+                                new Seating(inputs, bed.ledger(), observer))));
                 if (!run.report().audited(bed.audit(Rules.STANDARD)).auditPassed()) return;
             }
         }

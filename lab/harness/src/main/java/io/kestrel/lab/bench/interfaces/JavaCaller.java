@@ -34,10 +34,9 @@ record JavaCaller(KestrelClient client) implements Caller {
     }
 
     @Override
-    public long append(Append append) {
+    public AppendResult.Committed commit(Append append) {
         AppendResult answer = client.append(append);
-        if (answer instanceof AppendResult.Committed committed)
-            return committed.last().value();
+        if (answer instanceof AppendResult.Committed committed) return committed;
         throw new ClusterException(answer.toString());
     }
 
