@@ -98,7 +98,10 @@ public record Query(List<Item> items) {
         return hash;
     }
 
+    /** Lists of types are mostly an application's constants. */
+    @SuppressWarnings("ReferenceEquality")
     private static boolean same(List<?> one, List<?> other) {
+        if (one == other) return true;
         if (one.size() != other.size()) return false;
         for (int i = 0; i < one.size(); i++) {
             if (!one.get(i).equals(other.get(i))) return false;
