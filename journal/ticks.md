@@ -74,7 +74,8 @@ does so only while its naps end late, since a slow disk or a distant voter is no
 | `--rate 45000`, an overload: commits a second | 41,600 | 40,900 |
 
 The second row shows no gain: a loop that never gets to nap has long passes by itself. The price is that reads and deliveries on the same loop wait for the longer tick too, and that the
-client's timer of 10 ms takes up to 17 meanwhile. Napping even while tasks from other threads wait saved nothing more.
+client's timer of 10 ms takes up to 17 meanwhile. Napping even while tasks from other threads wait saved nothing more. The first row did not
+repeat [under bursts](client-and-gateway.md#what-gained-nothing), where no setting could be told from another.
 
 ## What lost
 
