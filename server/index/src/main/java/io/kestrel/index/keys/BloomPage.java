@@ -15,6 +15,8 @@ import java.lang.foreign.MemorySegment;
  */
 final class BloomPage implements AutoCloseable {
     static final int BLOCK_BYTES = 64;
+    /** So many keys are best given to {@link #addAll} at once. */
+    static final int GROUP = 32;
 
     private static final int WORDS_PER_BLOCK = 8;
     private static final int BITS_PER_WORD = 63;
@@ -28,6 +30,9 @@ final class BloomPage implements AutoCloseable {
     private final long checkOfSeedAndBlocks;
 
     private long setBits;
+
+    /** Keeps the compiler from dropping the loads. */
+    long touched;
 
     BloomPage(long bytes, long seed) {
         this.blocks = bytes / BLOCK_BYTES;
@@ -87,6 +92,14 @@ final class BloomPage implements AutoCloseable {
         }
         setBits += added;
         return added > 0 || odd == 0;
+    }
+
+    /** Like {@link #add} for each, but their misses in the processor's cache overlap. */
+    void addAll(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += touch(hashes[i]);
+        touched = sum;
+        for (int i = 0; i < count; i++) add(hashes[i]);
     }
 
     private long blockOf(long hash) {

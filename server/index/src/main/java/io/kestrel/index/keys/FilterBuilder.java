@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,17 +66,28 @@ final class FilterBuilder implements AutoCloseable {
     boolean step() {
         if (page == null) begin();
         if (!(page instanceof BloomPage filling)) return false;
-        reached = database.scan(reached, IndexStore.Cache.SPARE, keys -> {
-            for (int n = 0;
-                    keys.key() instanceof byte[] key && Arrays.compareUnsigned(key, limit) < 0;
-                    n++, keys.next()) {
-                if (n == KEYS_PER_STEP || filling.fill() >= BUILT) return key;
-                filling.add(filling.hash(key, 0, key.length));
-            }
-            return limit;
-        });
+        reached = database.scan(reached, IndexStore.Cache.SPARE, keys -> addSome(keys, filling));
         if (filling.fill() >= BUILT || Arrays.equals(reached, limit)) publish(filling);
         return true;
+    }
+
+    /** Returns the first key that it has not added. */
+    private byte[] addSome(IndexStore.Entries keys, BloomPage filling) throws RocksDBException {
+        long[] hashes = new long[BloomPage.GROUP];
+        byte[] key = keyOrLimit(keys);
+        for (int n = 0; n < KEYS_PER_STEP && filling.fill() < BUILT && !Arrays.equals(key, limit); n += hashes.length) {
+            int count = 0;
+            for (; count < hashes.length && !Arrays.equals(key, limit); key = keyOrLimit(keys)) {
+                hashes[count++] = filling.hash(key, 0, key.length);
+                keys.next();
+            }
+            filling.addAll(hashes, count);
+        }
+        return key;
+    }
+
+    private byte[] keyOrLimit(IndexStore.Entries keys) throws RocksDBException {
+        return keys.key() instanceof byte[] key && Arrays.compareUnsigned(key, limit) < 0 ? key : limit;
     }
 
     /** For keys that RocksDB has just been given. */

@@ -1,5 +1,6 @@
 package io.kestrel.index.keys;
 
+import static io.kestrel.index.keys.BloomPage.GROUP;
 import static io.kestrel.model.Invariants.check;
 
 import io.kestrel.index.api.IndexOptions;
@@ -17,9 +18,6 @@ import java.util.List;
 
 /** Writes the filter of an index that is not in use, from all its keys in order. It holds one page in memory. For one thread. */
 public final class FilterDraft implements AutoCloseable {
-    /** So many keys' cache misses overlap. */
-    private static final int GROUP = 32;
-
     private final FilterFiles files;
     private final long pageBytes;
     private final long mostPages;
@@ -31,9 +29,6 @@ public final class FilterDraft implements AutoCloseable {
     private byte[] from = {Name.TEXT_KEY};
     private byte[] last = {};
     private long lastFileNumber;
-
-    /** Keeps the compiler from dropping the loads. */
-    long touched;
 
     /** It deletes any filter that the index has. */
     public FilterDraft(Path index, IndexOptions options) throws IOException {
@@ -60,11 +55,8 @@ public final class FilterDraft implements AutoCloseable {
             full.close();
         }
         int count = keys.size();
-        long sum = 0;
         for (int i = 0; i < count; i++) hashes[i] = page.hash(keys.get(i), 0, keys.get(i).length);
-        for (int i = 0; i < count; i++) sum += page.touch(hashes[i]);
-        touched = sum;
-        for (int i = 0; i < count; i++) page.add(hashes[i]);
+        page.addAll(hashes, count);
     }
 
     /** If not all pages fit, those of the newest time-ordered keys stay. */
