@@ -129,7 +129,11 @@ final class RunUpkeep {
 
     /** Packing may take minutes, in which flushes go on. */
     private boolean isMergeUrgent() {
-        return !jobs.isEmpty() && directory.chain().runs().size() > MANY_RUNS;
+        return !jobs.isEmpty() && hasManyRuns();
+    }
+
+    boolean hasManyRuns() {
+        return directory.chain().runs().size() > MANY_RUNS;
     }
 
     @SuppressWarnings("ReferenceEquality")

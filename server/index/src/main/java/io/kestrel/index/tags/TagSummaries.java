@@ -173,7 +173,7 @@ public final class TagSummaries implements DerivedStructure {
         cache.update(frozen, pace);
     }
 
-    /** It rests, so that merges take at most a quarter of a core, and a build a half. */
+    /** It rests, so that merges take at most a quarter of a core. A build takes a half, and so do merges that have fallen behind. */
     @Override
     public boolean upkeep() {
         long start = System.nanoTime();
@@ -186,7 +186,7 @@ public final class TagSummaries implements DerivedStructure {
                 switch (work) {
                     case NONE, LOADING -> 0;
                     case BUILDING -> took;
-                    case MERGING -> 3 * took;
+                    case MERGING -> upkeep.hasManyRuns() ? took : 3 * took;
                 });
         return work != Work.NONE;
     }
