@@ -3,6 +3,7 @@ package io.kestrel.index.rocks;
 import static io.kestrel.index.rocks.TableBlock.require;
 
 import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.NameHead;
 import io.kestrel.index.encoding.ReusedBytes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -43,6 +44,7 @@ final class TableEntries implements IndexStore.Entries {
     /** The last key or separator. */
     private final ReusedBytes passed = new ReusedBytes();
 
+    private final NameHead head = new NameHead();
     private boolean over;
 
     private final int separatorSuffixBytes;
@@ -102,6 +104,7 @@ final class TableEntries implements IndexStore.Entries {
         // A merge of an earlier release may have kept several entries of a key, newest first, for a snapshot.
         require(order < 0 || (order == 0 && suffix < before));
         passed.set(key, 0, length);
+        head.set(key, length);
         require(filter == null || filter.passes(passed));
     }
 
@@ -123,7 +126,8 @@ final class TableEntries implements IndexStore.Entries {
     }
 
     int compareKeyTo(TableEntries other) {
-        return compareKeyTo(other.passed);
+        int order = head.orderTo(other.head);
+        return order != 0 ? order : compareKeyTo(other.passed);
     }
 
     int valueBytes() {

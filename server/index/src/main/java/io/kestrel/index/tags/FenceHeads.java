@@ -1,15 +1,13 @@
 package io.kestrel.index.tags;
 
-import io.kestrel.index.encoding.Parity;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import static io.kestrel.index.encoding.NameHead.word;
 
-/** The first two words of the fence of each of a run's partitions. They place most names, at a fifth of the cost of whole fences. */
+import io.kestrel.index.encoding.Parity;
+
+/** The first two words of the fence of each of a run's partitions. They place most names, sooner than whole fences do. */
 final class FenceHeads {
     static final int UNDECIDED = -1;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     /** Two words and their checksum. */
     private static final int ROW = 3;
 
@@ -23,16 +21,6 @@ final class FenceHeads {
             rows[at + 1] = word(fence, Long.BYTES, fence.length);
             rows[at + 2] = checksum(at);
         }
-    }
-
-    /** Filled up with zeros, and such that signed order is that of the bytes. */
-    private static long word(byte[] name, int from, int length) {
-        long word = 0;
-        if (from + Long.BYTES <= length) word = (long) WORD.get(name, from);
-        else if (from < length && length >= Long.BYTES)
-            word = (long) WORD.get(name, length - Long.BYTES) << (Byte.SIZE * (from + Long.BYTES - length));
-        else for (int at = from; at < length; at++) word |= (name[at] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - at));
-        return word ^ Long.MIN_VALUE;
     }
 
     /** The only partition that can hold the name, or {@link #UNDECIDED} if the name begins as a fence does. */

@@ -30,7 +30,7 @@ final class MergedSummaries implements Summaries {
         while (tied > 0) advance(--tied);
         if (open == 0) return false;
         do tied++;
-        while (tied < open && readers[tied].compareNames(readers[0]) == 0);
+        while (tied < open && readers[tied].orderTo(readers[0]) == 0);
         return true;
     }
 
@@ -38,8 +38,7 @@ final class MergedSummaries implements Summaries {
         RunReader reader = readers[index];
         boolean goesOn = reader.next();
         int at = index;
-        for (; at + 1 < open && (!goesOn || readers[at + 1].compareNames(reader) < 0); at++)
-            readers[at] = readers[at + 1];
+        for (; at + 1 < open && (!goesOn || readers[at + 1].orderTo(reader) < 0); at++) readers[at] = readers[at + 1];
         readers[at] = reader;
         if (!goesOn) open--;
     }

@@ -1,6 +1,7 @@
 package io.kestrel.index.tags;
 
 import io.kestrel.index.api.DamagedIndexException;
+import io.kestrel.index.encoding.NameHead;
 import io.kestrel.index.encoding.TypeCounts;
 import io.kestrel.index.encoding.Varints;
 import io.kestrel.index.tags.RunPartition.Part;
@@ -23,6 +24,7 @@ final class RunReader implements Summaries {
     private int partition = -1;
     private int block;
     private byte[] name = {};
+    private final NameHead head = new NameHead();
     private int nameLength;
     private int summaryAt;
 
@@ -62,10 +64,17 @@ final class RunReader implements Summaries {
         nameLength = shared + own;
         if (nameLength > name.length) name = Arrays.copyOf(name, nameLength);
         System.arraycopy(blocks, entries.position(), name, shared, own);
+        head.set(name, nameLength);
         summaryAt = entries.position() + own;
         entries.skip(own + summaryBytes);
         if (audits && !isWithinReach(isFirst || !entries.hasNext())) throw outOfReach();
         return true;
+    }
+
+    /** Like {@link #compareNames}, and quicker. */
+    int orderTo(RunReader other) {
+        int order = head.orderTo(other.head);
+        return order != 0 ? order : compareNames(other);
     }
 
     private DamagedIndexException outOfReach() {
