@@ -89,7 +89,7 @@ final class BucketCache {
         int way = wayOf(slots, hash);
         if (way == ABSENT) return 0;
         int at = (int) slots[way];
-        return ring[at & (ring.length - 1)] + ring[(at + USUAL_RECORD_BYTES) & (ring.length - 1)];
+        return (long) ring[at & (ring.length - 1)] + ring[(at + USUAL_RECORD_BYTES) & (ring.length - 1)];
     }
 
     private Shard shardOf(long hash) {

@@ -24,6 +24,7 @@ final class FenceHeads {
     }
 
     /** The only partition that can hold the name, or {@link #UNDECIDED} if the name begins as a fence does. */
+    @SuppressWarnings("ShortCircuitBoolean")
     int partitionFor(byte[] name, int length) {
         if (rows.length == 0) return UNDECIDED;
         long first = word(name, 0, length);
@@ -31,9 +32,9 @@ final class FenceHeads {
         int low = 0;
         for (int left = rows.length / ROW; left > 1; left -= left / 2) {
             int middle = low + left / 2 * ROW;
-            // A branch would be guessed wrongly half of the time.
-            long order = 2 * Long.compare(first, rows[middle]) + Long.compare(second, rows[middle + 1]);
-            low += (middle - low) & (int) ~(order >> 63);
+            // With no branches, which would be guessed wrongly half of the time.
+            boolean isBeyond = (first > rows[middle]) | ((first == rows[middle]) & (second >= rows[middle + 1]));
+            low = isBeyond ? middle : low;
         }
         // The search has passed these two rows on their right sides, whatever the others say.
         if (rows[low + 2] != checksum(low) || (low + ROW < rows.length && rows[low + ROW + 2] != checksum(low + ROW)))

@@ -75,7 +75,7 @@ class MergePlanTest {
             merge(3, speed / Math.max(1, running.size()));
         }
 
-        for (MergePlan plan : running) written += bytesOf(plan) - workLeft.get(plan);
+        workLeft.forEach((plan, left) -> written += bytesOf(plan) - left);
         assertThat(written / (34.0 * flushes)).isBetween(0.5, mostTimes);
     }
 

@@ -36,6 +36,7 @@ final class RequestWaits {
     }
 
     synchronized boolean isBacklog(long nowNanos) {
-        return nowNanos - notedNanos < STALE_NANOS && latestNanos > Math.max(LEAST_NANOS, BACKLOG_FACTOR * usualNanos);
+        return nowNanos - notedNanos < STALE_NANOS
+                && latestNanos > Math.max((double) LEAST_NANOS, BACKLOG_FACTOR * usualNanos);
     }
 }
