@@ -12,18 +12,14 @@ import org.rocksdb.LiveFileMetaData;
 
 /** Walks the entries of tables that follow each other, with one open at a time. It begins before the first. */
 final class SortedRunCursor implements Closeable {
-    /** Of two entries with one key, that of the run with the lower age is the newer. */
-    final int age;
-
     private final Path folder;
     private final Iterator<LiveFileMetaData> unread;
     private final byte[] from;
     private @Nullable TableFile table;
     private @Nullable TableEntries entries;
 
-    SortedRunCursor(Path folder, List<LiveFileMetaData> run, int age, byte[] from) {
+    SortedRunCursor(Path folder, List<LiveFileMetaData> run, byte[] from) {
         this.folder = folder;
-        this.age = age;
         this.from = from;
         this.unread = run.stream()
                 .filter(file -> Arrays.compareUnsigned(file.largestKey(), from) >= 0)

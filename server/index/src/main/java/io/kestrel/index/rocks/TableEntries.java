@@ -44,7 +44,6 @@ final class TableEntries implements IndexStore.Entries {
     /** The last key or separator. */
     private final ReusedBytes passed = new ReusedBytes();
 
-    private final NameHead head = new NameHead();
     private boolean over;
 
     private final int separatorSuffixBytes;
@@ -104,7 +103,6 @@ final class TableEntries implements IndexStore.Entries {
         // A merge of an earlier release may have kept several entries of a key, newest first, for a snapshot.
         require(order < 0 || (order == 0 && suffix < before));
         passed.set(key, 0, length);
-        head.set(key, length);
         require(filter == null || filter.passes(passed));
     }
 
@@ -126,8 +124,12 @@ final class TableEntries implements IndexStore.Entries {
     }
 
     int compareKeyTo(TableEntries other) {
-        int order = head.orderTo(other.head);
-        return order != 0 ? order : compareKeyTo(other.passed);
+        return compareKeyTo(other.passed);
+    }
+
+    /** See {@link NameHead#word}. */
+    long wordOfKey(int from) {
+        return NameHead.word(passed.array(), from, passed.length());
     }
 
     int valueBytes() {
