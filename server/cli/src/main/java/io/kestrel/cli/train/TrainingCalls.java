@@ -103,16 +103,6 @@ final class TrainingCalls {
         };
     }
 
-    /** A shortage: nearly all want the last of one lot, and most are turned away. Half of them name their order. */
-    CompletableFuture<?> nextInAShortage(AsyncClient client, int wave) {
-        String item = "item:" + any(ITEMS);
-        String lot = "lot:" + wave;
-        Decision<String> order = Decision.<String>toAppend(events("Reserved", item, lot))
-                .within(limitOn(item, 4), "too many")
-                .within(limitOn(lot, 450), "the lot is full");
-        return client.decide(any(2) == 0 ? order.withKey(new UUID(random.nextLong(), wave).toString()) : order);
-    }
-
     private Decision<String> reserve(String item, String lot) {
         List<Event> events = events("Reserved", item, lot);
         var last = Fact.latestType(Query.tagged(item));

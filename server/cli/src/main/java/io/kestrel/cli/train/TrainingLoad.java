@@ -2,7 +2,6 @@ package io.kestrel.cli.train;
 
 import io.kestrel.cli.local.LocalCluster;
 import io.kestrel.cli.local.LocalNode;
-import io.kestrel.client.AsyncClient;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.NodeHandle;
@@ -24,9 +23,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class TrainingLoad implements AutoCloseable {
     private static final int CLIENTS = 48;
-    private static final int RUSH = 2000;
     /** How many calls may be under way, for each wave in turn. */
-    private static final int[] WAVES = {400, RUSH, 40, 400, 6000, RUSH, 400, 4};
+    private static final int[] WAVES = {400, 40, 400, 6000, 400, 4};
 
     private static final Duration WAVE = Duration.ofMillis(500);
     private static final Duration NAP = Duration.ofNanos(100_000);
@@ -95,19 +93,15 @@ final class TrainingLoad implements AutoCloseable {
     private void sendWave(int underWay) {
         var room = new Semaphore(underWay);
         for (long end = System.nanoTime() + WAVE.toNanos(); System.nanoTime() - end < 0; ) {
-            if (room.tryAcquire()) next(underWay == RUSH).whenComplete((_, _) -> room.release());
+            if (room.tryAcquire()) next().whenComplete((_, _) -> room.release());
             else LockSupport.parkNanos(NAP.toNanos());
         }
         wave++;
         if (recorded.isAlive() && !recorded.isPaused()) askOverHttp();
     }
 
-    /** The JVM keeps a profile only of code that has run thousands of times, so a rush is mostly of one kind. */
-    private CompletableFuture<?> next(boolean isRush) {
-        AsyncClient client = clients.get(calls.any(CLIENTS)).async();
-        return isRush && calls.any(4) > 0
-                ? calls.nextInAShortage(client, wave)
-                : calls.next(client, direct, wave, TIMEOUT);
+    private CompletableFuture<?> next() {
+        return calls.next(clients.get(calls.any(CLIENTS)).async(), direct, wave, TIMEOUT);
     }
 
     private void askOverHttp() {
