@@ -37,6 +37,8 @@ each second, for 26 rounds. The figures are the quartiles of each round's ratio 
 
 An earlier run of eight rounds had medians of 2.43, 2.06 and 2.19 ms for the stage. The event loops pay: their stage went from 0.23 to 0.31 ms. Where cores are idle it can gain nothing.
 
+The path's own threads have since got short slices too. That, and why this stage grew long under a backlog, is in [what a rush costs the path](rush-on-the-path.md).
+
 ## Not built
 
 | | Why |

@@ -1,3 +1,4 @@
+// Takes the plain blocks of the segment that is named, and times zstd on them with several settings.
 import com.github.luben.zstd.*; import java.nio.file.*; import java.util.*;
 public class Levels { public static void main(String[] a) throws Exception {
  byte[] f=Files.readAllBytes(Path.of(a[0])); List<byte[]> all=new ArrayList<>(); var d=new ZstdDecompressCtx(); var bb=java.nio.ByteBuffer.wrap(f); var cat=new java.io.ByteArrayOutputStream();
