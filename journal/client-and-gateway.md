@@ -63,6 +63,8 @@ Bursts of 1.6 times the rate were sent for one second in every 2.2, at `--scale 
 | Longer: two fifths of what a commit takes beyond 6 ms | 172 |
 | As chosen, and a decision's read does not wait for its client's last write | 189 |
 
+With milder bursts (1.5 times, at `--scale 0.16`, twenty each) the first three settings had 33, 31 and 33 ms, and took the same processor time.
+
 On five cores a loop waits for a core longer than it runs, so its passes are long whatever its tick is. The full machine's loops wait less, so **the rule has to be judged there.**
 `storm --scale 0.15` was answered in 0.53 and 0.54 s with those ticks, and 0.52 and 0.51 without. Its slowdowns were 4.0 and 3.5, against 5.6 and 2.5.
 
