@@ -20,7 +20,7 @@ final class Absence {
     private int doublings;
 
     void begin(String left, long tick) {
-        boolean again = left.equals(address) && tick < untilTick + (2L * FIRST_TICKS << MOST_DOUBLINGS);
+        boolean again = left.equals(address) && tick < untilTick + ((2L * FIRST_TICKS) << MOST_DOUBLINGS);
         doublings = again ? Math.min(doublings + 1, MOST_DOUBLINGS) : 0;
         address = left;
         isAway = true;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.model.Append;
 import io.kestrel.model.Event;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,7 +74,7 @@ class SlowVoterChoiceTest {
             Node before = members.home();
             members.all().forEach(node -> node.leastPingNanos = millis * MILLI);
             members.tryAnotherHome();
-            return !before.equals(members.home());
+            return !Objects.equals(before, members.home());
         });
     }
 

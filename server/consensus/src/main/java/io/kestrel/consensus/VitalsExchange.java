@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,9 +31,12 @@ final class VitalsExchange {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final byte[] NOTHING = {};
 
-    /** @param vitals null if the call failed, and empty if that voter has just started */
+    /** @param vitals null if the call failed, or that voter has just started */
     private record Answer(
-            String peer, long atNanos, @Nullable Optional<Vitals> vitals) {}
+            String peer,
+            long atNanos,
+            boolean came,
+            @Nullable Vitals vitals) {}
 
     private final VoterContext context;
     private final Function<String, String> zoneOf;
@@ -66,8 +68,8 @@ final class VitalsExchange {
     /** @param lateNanos by how much the ticker has overslept */
     void tick(Raft raft, @Nullable String leader, long lateNanos) {
         while (answers.poll() instanceof Answer answer) {
-            meter.onProbeEnded(answer.peer, answer.atNanos, answer.vitals != null);
-            latest.compute(answer.peer, (_, _) -> answer.vitals == null ? null : answer.vitals.orElse(null));
+            meter.onProbeEnded(answer.peer, answer.atNanos, answer.came);
+            latest.compute(answer.peer, (_, _) -> answer.vitals);
         }
         long nowNanos = System.nanoTime();
         if (meter.tick(nowNanos, lateNanos, raft.lastIndex(), raft.syncedIndex())) review(raft, leader, nowNanos);
@@ -81,8 +83,9 @@ final class VitalsExchange {
     private void probe(String voter, String address) {
         context.network()
                 .call(address, Lane.CONTROL, ConsensusServices.VITALS, NOTHING, TIMEOUT)
-                .thenApply(bytes -> bytes.length == 0 ? Optional.<Vitals>empty() : Optional.of(Vitals.parse(bytes)))
-                .whenComplete((vitals, _) -> answers.add(new Answer(voter, System.nanoTime(), vitals)));
+                .thenApply(bytes -> bytes.length == 0 ? null : Vitals.parse(bytes))
+                .whenComplete((vitals, failure) ->
+                        answers.add(new Answer(voter, System.nanoTime(), failure == null, vitals)));
     }
 
     private void review(Raft raft, @Nullable String leader, long nowNanos) {
