@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -30,7 +31,7 @@ final class ScanBudgets {
     /** One token's. */
     private final class Budget {
         final Semaphore firstInLine = new Semaphore(1, true);
-        volatile int streams;
+        final AtomicInteger streams = new AtomicInteger();
         private double owedNanos;
         private long reckonedNanos = nanoTime.getAsLong();
 
@@ -41,7 +42,7 @@ final class ScanBudgets {
             owedNanos = ofCores == 1 ? 0 : Math.max(0, owedNanos - (nowNanos - reckonedNanos) * ofCores * cores);
             reckonedNanos = nowNanos;
             if (owedNanos > 0) return (long) Math.ceil(owedNanos / ofCores / cores);
-            owedNanos = Math.min(workNanos, ofCores * cores * LONGEST_ROUND_NANOS / streams);
+            owedNanos = Math.min((double) workNanos, ofCores * cores * LONGEST_ROUND_NANOS / streams.get());
             return 0;
         }
     }
@@ -75,13 +76,13 @@ final class ScanBudgets {
             this.requireOpen = requireOpen;
             budget = byToken.compute(token, (_, known) -> {
                 Budget joined = known == null ? new Budget() : known;
-                joined.streams = joined.streams + 1;
+                joined.streams.incrementAndGet();
                 return joined;
             });
         }
 
         boolean isHeldBack() {
-            return budget.streams > FREE_STREAMS && share.getAsDouble() < 1;
+            return budget.streams.get() > FREE_STREAMS && share.getAsDouble() < 1;
         }
 
         /** Blocks until the token has paid for all pages before this one. The caller should hold no page meanwhile. */
@@ -109,10 +110,7 @@ final class ScanBudgets {
 
         @Override
         public void close() {
-            byToken.computeIfPresent(token, (_, left) -> {
-                left.streams = left.streams - 1;
-                return left.streams == 0 ? null : left;
-            });
+            byToken.computeIfPresent(token, (_, left) -> left.streams.decrementAndGet() == 0 ? null : left);
         }
     }
 }
