@@ -44,6 +44,7 @@ the verdicts, the front's reader, its event loop and sometimes the index. Each c
 | A witness for warm appends on the aged log | The leader's checks fell from 11.6 to 5.9 µs, and each of two followers' rose from 9 to 15. With five voters it could spare a full leader a tenth, but after the loss of a zone the fronts are full too. |
 | Gathering a batch for as many milliseconds as batches are in flight | No change in processor time. Seldom are more than two in flight. |
 | A front that hands only full bundles to the pool | `resolve` 1.0 ms, not 1.35. But its thread was a sixth busy, and at full size would be half. Short slices make the hand-over cheap. |
+| Short slices for the fair pools, which read the disk | On the aged log a front's `resolve` had a p99 of 8.7 and 17 ms, against 11 and 19, but `upstream` 28 and 49, against 20 and 34. |
 | Slices of 0.1 ms | `upstream` 5.5 ms, against 3.8 |
 | zstd's levels −1 and −3 | 15 and 28% less time to compress, for a log that is 38 and 43% larger |
 | Blocks of 24 KiB | A tenth less time and 8% fewer bytes, but one old event costs half as much again to read. Not built. |
