@@ -48,6 +48,16 @@ only briefly takes no work from others. The kernel of our own virtual machine wa
 
 A profile of `history --aged --scale 0.1` showed no large part in the flush's 5.3 µs an append: postings 1.5, keys 1.2, the summaries' run 1.1, their cache 0.8, the filter 0.4 and the ingestion 0.3.
 
+## A backlog
+
+**A real crowd does not double those delays.** At full size the machine was full before it came, and flushes still took 0.50 to 0.58 cores in it. The crowd became a backlog of two or three seconds instead.
+
+So a rush is now also when appends wait twice as long as usual (`RequestWaits`). The sample is that of the stages' times: on a follower until the leader's answer, and on the leader until the commit. The usual wait falls
+within seconds and rises within tens of them, so that a slow start is forgotten and a rush is not taken for the rule. It also shows a backlog after an election, or from a slow disk.
+
+With it, a rest may last three seconds, a flush may be a whole memtable late, and merges give way up to 68 files. The scrubber and the compression of segments rest too. The table above has the earlier limits.
+No debt can grow without bound: nothing rests for over half of the time, or beyond those limits. The gain for buyers is not measured here.
+
 ## A lasting overload
 
 `onsale --scale 0.15 --rate 60000` with 96 MiB for the index, on five cores that carry about half of that, once, before the reserve for a rush. The backlog lasted for 110 s. The longest gap between

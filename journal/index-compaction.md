@@ -43,6 +43,23 @@ about 1.2 µs, and short posting lists come to about 10 MB a second on a core.
 
 The merge then takes twice as long, and look-ups ask more files meanwhile. A quiet node merges eight times as fast, and one that is far behind 32 times.
 
+## Later and more even
+
+At the full rate, merges began at 20 runs, took in every run of like size, and filled each wait with merges of two or three. [`Plans`](paths/index-at-the-peak/Plans.java) plays the real planner on sizes alone,
+with flushes of two files and merges at the node's pace. Each cell has how often a byte was rewritten, and then how many runs a look-up met on average.
+
+| At the full rate | The model, 10 minutes | The model, an hour | From empty, 18 hours | 61 hours |
+|---|--:|--:|--:|--:|
+| Before | 3.8; 29 | 4.9; 29 | 5.2; 31 | 14.9; 71 |
+| 28 runs, and the inputs whose sizes have the highest entropy | 0.95; 27 | 9.1; 37 | 25; 114 | |
+| The same, among merges that RocksDB can cut into tables | 0.95; 27 | 2.7; 31 | 6.2; 32 | |
+| **The same, with a bonus for the empty levels that a merge frees** | 0.95; 27 | 2.7; 31 | 5.0; 34 | 7.1; 36 |
+
+The files of one flush count as one run, and so do the inputs of a merge that is under way. A merge of at most a quarter of a table is still made at 20 runs, so small and quiet indexes are as they were.
+*We had overlooked the 24 levels:* once all were taken, the second row rewrote its growing top run again and again. Thirty runs were a little better than 28, and broke `MergePlanTest`'s bound on look-ups.
+
+A large index at rest keeps up to 27 runs, where it kept up to 19. A byte costs more in a merge of many inputs, so at the same cap on bytes such a merge takes more of a core while it lasts.
+
 ## The price
 
 A merge of the largest runs needs as much free disk again while it lasts. If there is none, flushes wait and questions

@@ -87,6 +87,19 @@ The model gets two more things that a real log would not:
 - **It packs 60 times sooner.** A real node needs about ten minutes, once it has learned and after each start.
 - **Its ids have 12 hex digits, and its fans about thirty different counts.** With UUIDs, about a third of 1.5 billion fans would fit the advised heap. The others cost a read each, as before.
 
+## Ids as numbers
+
+The sizes above are those of the first format, which is now `FrontCodedNames`, and still serves UUIDs and other long endings. Names of one length whose endings fit 56 bits are numbers in an Elias-Fano code.
+Their counts are numbered from the most common down, in a Rice code. On the oldest run of a model of 50 million events, one run each:
+
+| | A fan | A seat | A look-up |
+|---|--:|--:|--:|
+| Before | 5.19 bytes | 1.71 | 1.8 µs |
+| After | 4.43 | 1.07 | 0.8 |
+
+By arithmetic a fan takes 4.0 bytes in the usual model, where the least is 3.6. Counts that still lack room take that of the young runs' filters of the same tags, since they rule a name out too.
+A look-up then searches those counts, so only the filters of large runs give way. The model's fans now fit, with next to nothing to spare. [The gains](index-at-the-peak.md) are elsewhere.
+
 ## Not done: sparing a fan's read when the code is used up
 
 A trial of it had cut the crowd's wait severalfold, while fans were on the disk. Now they are in memory, and the Java client settles a used-up code with one read, so on the model there is no read left to spare.
