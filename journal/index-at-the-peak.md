@@ -42,6 +42,7 @@ An append has a key, eight postings and 1.5 tags that are new to its memtable. T
 
 Neither build ever stalled: at most 3.8 million events were unflushed, and the cost of a flush did not grow. **But reads did, in both,** from none to 0.6 an append. The young runs' filters and counts grew to fill
 the 110 MiB that this trial had, and the model has no more to spare. A real node has sixty times that memory for the same young runs. Ten minutes at full size were not run.
+On five machines with the usual model, the counts lacked 1 to 12 MiB from 80 s on, and flushes that were already late took a whole core in the crowd. So both remedies fall short there.
 
 ## What failed, and wrong guesses
 
