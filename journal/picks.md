@@ -35,12 +35,24 @@ Of the storm's 50,000 buyers about 5,700 get seats. Only those go round twice. T
 
 ## Measurements
 
-MEASUREMENTS
+`bench storm` at a fifth of its size: 10,000 buyers and 4,000 seats, with three voters and the load on four cores of a busy machine. One run each, so these are
+no benchmark results. The cores were full in each, and every audit passed.
+
+| | All answered, s | Bystanders' p99, times as long | Median wait for a sale, ms |
+|---|--:|--:|--:|
+| `--rules`, for comparison | 0.77 | 6.2 | 243 |
+| `--pick`, as first built | 1.15 | 38 | 905 |
+| `--pick`, with the crowd held back by its pool, and picks in the JVM's training | about 0.96 | 5.3 | 329 |
+
+The last two changes were not timed apart. Neither was the cost to appends without a pick: while no pool is in use it is a few tests for null.
 
 ## What went wrong
 
 - **The first storm left the crowd unchecked.** Fronts and clients hold a crowd back by its hot tag, and a pick has none. So all picks waited at the leader, with the
   pool's own loading behind them. The first pool of a pick now counts as such a tag.
+- **The simulation passed with the second index switched off for pools.** Five other planted bugs failed it. Its wrong index loses tags, which makes a seat look free, and the
+  judge then catches that. A test now has a lost tag look taken.
+- **The fault run resent an old pick inside a group,** and called the refusal untrue. That was the load's mistake. With the same seed it then broke no promise.
 - **The outline had the request's digest, and pages that span batches.** Neither was needed.
 
 ## What is left

@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.lab.check.Fact;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.segment.LogOptions;
+import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
+import io.kestrel.model.Event;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
+import io.kestrel.model.PoolChange;
+import io.kestrel.model.Rule;
+import io.kestrel.model.RuleChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
@@ -63,6 +72,40 @@ class PickSimulationTest {
 
         System.out.println(counts);
         if (chosen == null) assertThat(counts).containsKeys(MUST_OCCUR.toArray(String[]::new));
+    }
+
+    /** The seat is closed unless its balance is below zero, so an index that has lost its events takes it for closed. */
+    @Test
+    void noneFitsDoesNotRestOnTheLeadersIndexAlone() throws IOException {
+        try (SegmentLog disk = SegmentLog.open(folder.resolve("log"), LogOptions.tiny())) {
+            var world = new World(
+                    1,
+                    plan -> plan.focusedOn(Faults.Kind.WRONG_INDEX),
+                    disk,
+                    Files.createDirectories(folder.resolve("index")));
+            world.isStormy = false;
+            try (var cluster = new Cluster(world)) {
+                var pickers = new Pickers(world, cluster);
+                String seat = FaultyView.ALWAYS_LOST + "A1";
+                await(world, "the cluster starts", cluster::isReady);
+                pickers.send(Append.of(Event.of("Freed", seat)));
+                await(world, "the seat is opened", pickers::areDone);
+                pickers.change(
+                        RuleChange.set(Rule.onTag("seats", seat, 1, "Taken").less("Freed")));
+                pickers.change(
+                        RuleChange.set(Rule.onTag("closed", seat, 0, "Taken").less("Freed")));
+                pickers.change(new PoolChange("gig", new Pool("gig", "seats", List.of(List.of(seat))), "gig"));
+                await(world, "the pool is set", pickers::areDone);
+
+                Objects.requireNonNull(cluster.log.leader()).machine.hasWrongIndex = true;
+                Pickers.Sent pick = pickers.send(
+                        Append.of(Event.of("Taken").forEachPicked()).picking(Pick.of(1, "gig")));
+                await(world, "the pick settles", pickers::areDone);
+
+                assertThat(pick.answers.getLast()).isInstanceOf(AppendResult.Committed.class);
+                assertThat(world.counts).containsKey("index: a wrong one was audited");
+            }
+        }
     }
 
     private static void run(World world, Cluster cluster) {

@@ -173,17 +173,17 @@ final class Pickers {
         return "pickers-" + made++;
     }
 
-    private void change(RuleChange unkeyed) {
+    void change(RuleChange unkeyed) {
         var change = new RuleChange(unkeyed.name(), unkeyed.rule(), nextKey(), true);
         untilDone((node, caller) -> node.appends.changeRule(change, caller), _ -> true);
     }
 
-    private void change(PoolChange change) {
+    void change(PoolChange change) {
         poolChanges.put(new PoolWrite(change).logKey(), change);
         untilDone((node, caller) -> node.appends.changePool(change, caller), _ -> true);
     }
 
-    private void send(Append unkeyed) {
+    Sent send(Append unkeyed) {
         Append append = unkeyed.withKey(nextKey());
         Limits.validate(append);
         var sent = new Sent(append, cluster.head().position(), isAlone);
@@ -198,6 +198,7 @@ final class Pickers {
             });
         }
         settle(sent);
+        return sent;
     }
 
     private void settle(Sent sent) {
