@@ -19,3 +19,84 @@ limit themselves, and six of 6 cores should be half idle.
 **Our guess beforehand.** A front has a quarter of the clients in place of half, so it should have cores to spare, and
 the crowd should wait 100 to 200 ms, mostly in its own queue. 250,000 should fail on the fronts' packets. After the loss
 of a zone two fronts carry everything, as on one machine, so the backlog should take over ten seconds to drain.
+
+## The machines
+
+Eleven virtual machines with AMD EPYC processors: voters of 8 cores and 32 GiB in zones `a,a,b,b,c`, and two of 6 cores
+for the load in each zone. We had three such clusters, one after the other. **Their figures do not compare across clusters.**
+
+- **Traffic goes through tunnels,** which take 1 to 2.2 of a voter's 8 cores. Under load a heartbeat's round trip took 4 to
+  7 ms, and 10 to 12 to a front that was full.
+- **Processors differ,** by up to a factor of two, and whichever voter wins the election sets the pace.
+- **The hosts have other tenants.** In the first cluster they took up to 5 cores of a machine, for minutes.
+
+[`record.py`](paths/separate-machines/record.py) ran each machine's part, and sampled its threads and metrics each second.
+[`tables.py`](paths/separate-machines/tables.py) makes the tables. Every run passed its audit.
+
+    record.py out ./kestrel bench history --aged --nodes 5 --hosts … --zones a,a,b,b,c,a,a,b,b,c,c --host N --seed S
+
+## The first answer: the leader
+
+`2903aa6a` on the first cluster, with a profiler attached for 12 to 24 s of each run.
+
+| Run | Seed | Commits a second | No answer | Else |
+|---|---|--:|--:|---|
+| `history --aged` | 288410937 | **59,224** | 3,145,286 | Floor 30 ms. About 110,000 a second until the host took 3 to 4 of the leader's cores. |
+| `onsale --rate 250000` | 1930551284 | **159,371** | 3,455,000 | 247,000 in its best second. The leader took 36 µs an append. |
+| `failover --faults zone --times 3` | 710344021 | Survivors: **96,529** | 259,142 | Pauses of 778, 648 and 856 ms; 56 slow seconds |
+
+**Our guess was wrong: the leader gave out first, and not the fronts.** On the aged log, with nothing stolen from it, it
+had 7.0 cores busy while the fronts had 4.9 to 5.7.
+
+| Hundredths of a core, running / waiting for one | Leader, at 115,000 a second | A front |
+|---|--:|--:|
+| Checks | **128 / 69, on two threads** | 39 / 52 |
+| The index's flushes, merges and upkeep | 78 / 69 | 113 / 36 |
+| Compression's pool, and the proposer | 75 / 230 | |
+| The serial step | **49 / 47** | |
+| Gateway | | 77 / 106 |
+| Cold look-ups | 29 / 63 | 31 / 50 |
+| All threads | 529 / 856 | 386 / 428 |
+
+A front's `upstream` took 207 ms, and the leader's stages added up to 80. We first suspected the sockets, since these
+machines use BBR, but their pacing rates were 1 to 13 Gbit/s. **The rest was a queue that no stage measured,** in front of
+the pool for checks. That had a thread for every four cores: six on the machine where it was tuned, and two here.
+
+### After an election
+
+| The new leader's first whole second | Cores |
+|---|--:|
+| The optimising compiler | 0.8 to 1.4 |
+| Its own clients: gateway, front and polls | 0.9 |
+| About 21,000 appends that it resolved alone | 0.5 |
+| The collector, and flushes | 0.3 to 0.8 |
+
+It committed 81,000 to 104,000 in that second, with 7 cores busy, while the followers had 3 to 5.
+
+**The appends that it resolved alone were duplicates.** The frozen leader had committed next to nothing of what it was
+sent. But a client that heard of the election resent all that had waited through it, even to the same front, which was just
+then passing the first copies on.
+
+## What changed
+
+| Change | What it gained by itself |
+|---|---|
+| The Java client gives a front that answers 500 ms after an election, before it resends to it. It still leaves the old leader, or a silent or cut-off node, as soon as before. | Appends resolved alone after an election: from 23,000 to 25,000, to under 3,000 |
+| A new leader's clients leave it at once, and not after 2 to 3 s, if two followers serve. | Its own appends in its first whole second: from 28,000 and 49,000, to under 500 |
+| A node of 8 cores has six threads for checks. | The wait in front of them went from about 125 ms to 10 to 24. **No gain in the rate was shown:** the leader's cores are full, so the wait moved to `queue` and `replicate`. |
+| The leader's `resolve` begins when a bundle arrives. | That wait is in the metrics. |
+
+`59817ed8` has all four, and background work that rests in a backlog. On the second cluster, with seed 1467205893, it
+answered every call in three losses of a zone. Its pauses were 789, 657 and 722 ms, and its backlogs drained in about 5, 7 and 4 s.
+**It still had 37 slow seconds.** With two fronts left, each has 6 to 7 cores busy, 2.2 of them in the tunnel. Both are
+needed for every commit, and the buyers' p99 stays at 110 to 350 ms until the others are back.
+
+### Not built
+
+| | Why |
+|---|---|
+| Have followers optimise the leader's code | A log of the compiler shows that they hold `CommitLoop.sequence` and `Sequencer.admit` only at tier 2. The one flag that changes this [made failovers worse](warm-up.md#a-compiler-that-never-finishes). |
+| Witnesses for warm appends | By the profile, the leader would save 7% at most. With three survivors it is the fronts that are full. |
+| Move a new leader's subscriptions at once | About 0.4 cores for two seconds. A subscription that picked the frozen follower would be silent for 1.2 s. |
+| Copy no index for a young log | In the first outage a voter lacked half of a log of 8 million events, so it copied an index, and was ready after 37 s. One that indexed what it lacked took 8. On a long log it never lacks half. |
+| Keep clients off an overloaded leader | In the lasting overloads of `2903aa6a` they brought it 5 to 20% of all appends. In the three outages of `59817ed8` they brought it none, so we did not find what sends them there. |
