@@ -92,6 +92,63 @@ with it the stages take 2 to 4 times as long at the median. So the next steps ar
    append, and half a core on each follower.
 3. Clients' calls cost 5.7 cores in the clients, and 4 in the gateways.
 
+## Short trials
+
+[`trial.py`](paths/where-the-time-goes/trial.py) stops the aged run 6 s after its crowd, before the kill and the audit. So
+these steer, and are no results. Each is one run. A second's p99 is the highest that the progress line shows.
+
+### Settings, each alone, on `2903aa6a`
+
+| Setting | Calm seconds' p99, median | Worst second | Calm `replicate`, p50 | Cores, calm; in the rush | Longest safepoint, ms | Host |
+|---|--:|--:|--:|--:|--:|--:|
+| The defaults | 75 | 963 | 9.1 | 25.4; 25.6 | 11 | 1 |
+| The defaults, on another machine | 66 | 1,065 | 7.6 | 25.5; 28.2 | 17 | 3 |
+| The JVM's usual limits on inlining | 62 | 729 | 7.9 | 25.5; 26.3 | 20 | 1 |
+| G1 in the nodes, with a goal of 10 ms | 78 | 1,245 | 8.7 | 25.6; 26.8 | 41 | 2 |
+| Each process pinned to 8 cores, **which is no setting of the store** | 55 | 639 | 4.7 | 26.8; 28.5 | 5 | 1 |
+
+- **No flag gained anything that one run can show,** so none changed. Huge pages and compact headers are on already, and
+  were not tried off. Nor were the sizes of the young generation, the pools and the event loops.
+- **The collector is not why the crowd waits.** Shenandoah's safepoints took 5 to 20 ms. But the leader collected for 0.8 s
+  of every 4, with half a core, and a crowd often meets that.
+- **Nor are the nodes' compilers.** A node deoptimised 6 to 17 times in the crowd's 2 s. The clients did 34 to 58 times, and
+  their optimising compiler then took 0.2 to 1.2 cores.
+- **Threads wait beside idle cores because of where the kernel puts them.** In a backlog 35 threads waited, while 5 cores
+  were idle in every third of a second. The idle time was spread over all cores, at 3 to 31% each, so none is held
+  back. Pinning took a quarter off the calm waits for a core, and halved `replicate`. This kernel has a setting of its own,
+  `sched_vcpu_pack=15`, whose name suggests that it packs threads onto fewer cores. We left it alone, so that is a guess.
+
+### Cores by thread
+
+These are hundredths of a core on a quiet host, but for `a3107363`, whose host was busy. Each column has a group of changes.
+A thread's row shows the gain of those that touched it. No change was timed alone at full size.
+
+| Thread | `2903aa6a` | `694dc8c4` | `a3107363` | What changed |
+|---|--:|--:|--:|---|
+| Follower: cold look-ups | 55 | 17 | 18 | Ids are packed as numbers, so most fans' counts fit |
+| Follower: checks | 87 | 72 | 79 | The same, and bundles that are read in place |
+| Follower: gateway | 194 | 199 | 170 | Longer ticks, and no pool or queue of Netty's |
+| Follower: merges | 65 | **86** | 66 | Later and more even merges; then rests |
+| Follower: flushes and upkeep | 90 | 89 | 74 | Fewer native calls; counts packed without decoding |
+| Leader: checks | 142 | 134 | 150 | |
+| Leader: compression and proposing | 75 | 77 | 68 | The proposer waits for no helper |
+| Clients' loops | 551 | 531 | 507 | Ticks, deadlines and the fair queue |
+| **All four processes** | 2,550 | 2,480 | 2,330 | |
+
+The profiles were flat. The largest parts of a follower's gateway were its sockets (46) and Netty (27), and of the leader's
+checks `NameTable.lookUp` (18). The leader spent 62 on zstd. The clients spent 126 on their sockets, 48 in Netty, and 73 on
+decompressing for subscribers. **In an overload the clients' `Deadlines.expire` took 90,** against 4 when calm, so the
+overload fed itself. `b4b0e069` changed that.
+
+| Compared on one machine, in this order | Worst second's p99 | Host |
+|---|--:|--:|
+| `2903aa6a` | 3,670, and rising | 76 |
+| `694dc8c4` | 795 | 19 |
+| `2903aa6a` | 1,065 | 3 |
+| `694dc8c4`, with the profiler | 168 | 1 |
+| On another: `694dc8c4` | 1,966 | 369 |
+| `a3107363` | 7,078, and rising since before the crowd | 376 |
+
 ## Every run
 
 Latencies are p99s in ms, and ∞ means that over 1% of a group had no answer. "Host" is the seconds that all cores together
@@ -120,6 +177,8 @@ Both builds of a comparison were driven by the later one's load and client. "No 
 | 4 | `517f8bf2` | 89959227 | 111,325 | 1,956,935 | ∞ | ∞ | ∞ | 0.24 | 517 |
 | | `e82adefd` | 1009922352 | 68,424 | 2,713,226 | ∞ | ∞ | ∞ | 1.4 | 286 |
 | | `517f8bf2` | 1675285306 | 121,205 | 0 | 611 | 62 | 911 | 0.21 | 3 |
+| Alone | `694dc8c4` | 1965622629 | 121,225 | 0 | 157 | 59 | 169 | 0.10 | 10 |
+| Alone | `a3107363` | 1639477770 | 121,019 | 22,631 | 135 | 109 | 24,887 | 0.08 | 351 |
 
 1. `aabd62ac` is the build before the work on speed. Both builds filled the disk with about 100,000 reads a second. A
    sync of the log waited behind them, 7 ms at the median. Fronts gave their look-ups up after 250 ms and the leader read
