@@ -43,6 +43,10 @@ decides nothing, and is true only of the builds that it names.
 | [background-work](background-work.md) | Flushes and merges give way | Holds |
 | [replicate-stage](replicate-stage.md) | Where the time between a proposal and its commit goes | Holds |
 | [cost-of-an-append](cost-of-an-append.md) | Why an append still costs what it does | Record of runs |
+| [rush-on-the-path](rush-on-the-path.md) | The append path's roofline, and what each saving in a rush gains | Holds |
+| [client-and-gateway](client-and-gateway.md) | What a call costs in the client and the gateway, and where a crowd waits | Holds |
+| [separate-machines-on-sale](separate-machines-on-sale.md) | The on-sale on five voters in three zones | Record of runs |
+| [picks](picks.md) | Pools and picks: the chooser, and what "none fits" rests on | Holds |
 
 ## Reads
 
@@ -54,6 +58,7 @@ decides nothing, and is true only of the builds that it names.
 | [costly-queries](costly-queries.md) | A long scan keeps its thread, and shares a few cores | Holds |
 | [page-cache-reads](page-cache-reads.md) | How an event loop reads the log without waiting for the disk | Holds |
 | [read-replicas](read-replicas.md) | A tree that arranges itself | Holds. Its runs are from when a follower fed four replicas. |
+| [scan-budgets](scan-budgets.md) | Charging a token for its scans | Holds |
 
 ## Storage
 
@@ -87,6 +92,7 @@ decides nothing, and is true only of the builds that it names.
 | [format-6](format-6.md) | Entry format 6 and peer protocol 6: the outline | Holds |
 | [memory-is-assumed](memory-is-assumed.md) | Correct memory is an assumption | Holds |
 | [audit-at-size](audit-at-size.md) | Auditing a long index on many cores, and resuming | Holds |
+| [index-at-the-peak](index-at-the-peak.md) | The index's roofline at the full rate, and what each saving gains | Holds |
 
 ## Replication
 
@@ -115,6 +121,7 @@ decides nothing, and is true only of the builds that it names.
 | [one-previous-release](one-previous-release.md) | Only one release beside this one | Holds |
 | [stating-what-may-be-lost](stating-what-may-be-lost.md) | A restore, a promotion or an import states what it may lose | Holds |
 | [spares](spares.md) | A read replica becomes a voter with the log and index that it has | Holds |
+| [slow-voters](slow-voters.md) | Finding the voter that is slow but alive | Holds |
 
 ## Clients and operators
 

@@ -40,6 +40,8 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A planted bug was no valid byte code](bugs/planted-bug-did-not-verify.md)
 - [A sale and its resend were both told that they had written it](bugs/two-epochs-seal-one-batch.md)
 - [A segment's roll hid the planted acknowledgement before a sync](bugs/planted-sync-at-a-roll.md)
+- [A restart audited an index that had just passed an audit](bugs/needless-audit-after-an-unreadable-table.md)
+- [Two answers sent an operator the wrong way](bugs/FIX23-misleading-refusals.md)
 
 ## From `d09e3105` to `e82adefd`
 
