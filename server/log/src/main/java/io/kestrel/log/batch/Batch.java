@@ -219,6 +219,11 @@ public final class Batch {
         return getHash(header, HASH);
     }
 
+    /** Empty if it has none. No reader of events may see it: see {@link PrivateSection}. */
+    public byte[] salt() {
+        return body() instanceof BlockBody blocks ? blocks.salt() : new byte[0];
+    }
+
     public ChainHash previousHash() {
         return previousHashIn(header);
     }

@@ -195,10 +195,18 @@ final class BlockBody implements BatchBody {
         return block;
     }
 
+    byte[] salt() {
+        ByteRange section = privateSection();
+        return Arrays.copyOfRange(
+                section.array(), section.from(), section.from() + (isSalted() ? PrivateSection.SALT_BYTES : 0));
+    }
+
+    private boolean isSalted() {
+        return EntryFormat.ofBatch(bytes) >= EntryFormat.SALTED_BATCHES;
+    }
+
     private ByteRange privateFields() {
-        return EntryFormat.ofBatch(bytes) < EntryFormat.SALTED_BATCHES
-                ? privateSection()
-                : PrivateSection.afterSalt(privateSection());
+        return isSalted() ? PrivateSection.afterSalt(privateSection()) : privateSection();
     }
 
     private ByteRange privateSection() {

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,6 +46,25 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
             LogOptions.tiny().withPrepareBytes(0).withSegmentBytes(1 << 30);
     private static final LogOptions ROLLS_AT_ONCE = NEVER_ROLLS.withSegmentBytes(1);
     private static final int MASKS = 2_048;
+
+    /** Another would compress to another length. */
+    private static final class SameSalt implements RandomGenerator {
+        private final byte[] salt;
+
+        SameSalt(byte[] salt) {
+            this.salt = salt;
+        }
+
+        @Override
+        public void nextBytes(byte[] bytes) {
+            System.arraycopy(salt, 0, bytes, 0, bytes.length);
+        }
+
+        @Override
+        public long nextLong() {
+            throw new UnsupportedOperationException("it gives only a salt");
+        }
+    }
 
     /** Empty if the log has no sound old segment with events yet. */
     public static Optional<Forgery> plant(Path dataFolder, Dice dice) {
@@ -142,7 +162,7 @@ public record Forgery(Path file, boolean withSidecar, String genuine) {
     }
 
     private static Batch altered(Batch batch, ChainHead after, int mask) {
-        var writer = new BatchWriter();
+        var writer = new BatchWriter(new SameSalt(batch.salt()));
         Map<Long, List<Runnable>> partsByPosition = new HashMap<>();
         for (AppendPart part : AppendPart.values())
             batch.forEachPart(

@@ -11,21 +11,24 @@ import io.kestrel.log.batch.EncodedAppend;
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Event;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ForgeryTest {
     private final Dice dice = new Dice(1);
+    private final BatchWriter writer = new BatchWriter(new SplittableRandom(1));
 
     @ParameterizedTest
-    @CsvSource({"3, 0", "4, 5"})
+    @CsvSource({"3, 0", "4, 5", "6, 5"})
     void everyBatchKeepsItsLengthAndHardlyAnyItsData(int format, int mostWithTheirData) {
         int withTheirData = 0;
         ChainHead head = ChainHead.EMPTY;
         ChainHead forgedHead = ChainHead.EMPTY;
         for (int n = 1; n <= 500; n++) {
-            Batch real = Batch.seal(head, 1, n, dice.several(1, 60, this::append), List.of(), format);
+            for (EncodedAppend append : dice.several(1, 60, this::append)) append.addTo(writer);
+            Batch real = writer.seal(head, 1, n, format);
             Batch forged = Forgery.altered(real, forgedHead);
             head = real.head();
             forgedHead = forged.head();
@@ -41,7 +44,6 @@ class ForgeryTest {
     @Test
     void alsoWithWritersAndFollowUps() {
         for (int n = 1; n <= 60; n++) {
-            var writer = new BatchWriter();
             for (EncodedAppend append : dice.several(1, 20, this::append)) {
                 writer.setWriter(dice.oneOf(List.of("", "shop", "tickets")));
                 append.addTo(writer);
