@@ -22,6 +22,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -36,6 +37,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +130,57 @@ class Http2Test extends GatewayTest {
                     .as("no more than the kernel holds")
                     .isLessThan(100);
             assertServes();
+        }
+    }
+
+    /** A loop's connections share their buffers, and write past Netty's queue while that is empty. */
+    @Test
+    void framesKeepTheirOrderAndTheirConnectionWhileSocketsFillAndDrain() throws Exception {
+        try (var threads =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+            List<Future<?>> readers = new ArrayList<>();
+            for (long connection = 1; connection <= 3; connection++) {
+                long first = connection << 32;
+                readers.add(threads.submit(() -> {
+                    pingAndReadLate(first, threads);
+                    return null;
+                }));
+            }
+            for (Future<?> reader : readers) reader.get();
+        }
+    }
+
+    /** Sends more numbered pings than the kernel holds answers to, in pieces that cut through frames. */
+    private void pingAndReadLate(long first, ExecutorService threads) throws Exception {
+        int pings = 400_000;
+        var out = new Frames().setting(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0).call(1, "Exchange");
+        for (int i = 0; i < pings; i++)
+            out.add(
+                    Http2FrameTypes.PING,
+                    0,
+                    0,
+                    ByteBuffer.allocate(Long.BYTES).putLong(first + i).array());
+        byte[] bytes = out.bytes();
+
+        try (Socket socket = open()) {
+            var sentBytes = new AtomicInteger();
+            threads.submit(() -> {
+                var random = new SplittableRandom(first);
+                for (int at = 0; at < bytes.length; at = sentBytes.get()) {
+                    int length = Math.min(bytes.length - at, random.nextInt(1, 12_000));
+                    socket.getOutputStream().write(bytes, at, length);
+                    sentBytes.addAndGet(length);
+                }
+                return null;
+            });
+            restingValue(sentBytes);
+
+            var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            for (long expected = first; expected < first + pings; ) {
+                Frame frame = next(in);
+                if (frame.type() == Http2FrameTypes.PING && frame.flags() == Http2Flags.ACK)
+                    assertThat(ByteBuffer.wrap(frame.payload()).getLong()).isEqualTo(expected++);
+            }
         }
     }
 
@@ -301,7 +356,10 @@ class Http2Test extends GatewayTest {
     }
 
     private static Frame next(Socket socket) throws IOException {
-        var in = new DataInputStream(socket.getInputStream());
+        return next(new DataInputStream(socket.getInputStream()));
+    }
+
+    private static Frame next(DataInputStream in) throws IOException {
         int lengthAndType = in.readInt();
         int flags = in.readUnsignedByte();
         in.skipNBytes(Integer.BYTES);

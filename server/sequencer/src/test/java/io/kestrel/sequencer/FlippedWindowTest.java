@@ -16,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the window knows of a sale, and each of its bits flips in turn. The leader may stop, but must not judge otherwise. */
+/** Only the window knows of a sale and of two closed keys, and each of its bits flips in turn. The leader may stop, but must not judge otherwise. */
 class FlippedWindowTest {
     private static final RuleSet RULES = RuleSet.EMPTY.with(Rule.onPrefix("once", "seat:", 1, "Sold"));
     private static final History EMPTY_LOG = new PlainLog().asOf(0);
@@ -26,6 +26,8 @@ class FlippedWindowTest {
     @ValueSource(strings = {"slots", "text", "starts", "previous", "values"})
     void theSeatIsNotSoldAgain(String name) throws ReflectiveOperationException {
         List<AppendResult> right = answersOf(afterTheSale());
+        assertThat(right.subList(3, 5))
+                .allMatch(answer -> answer instanceof AppendResult.Declined closed && closed.duplicate());
 
         for (int at = 0; at < Array.getLength(arrayOf(afterTheSale(), name)); at++) {
             for (int bit = 0; bit < Long.SIZE; bit++) {
@@ -47,6 +49,11 @@ class FlippedWindowTest {
     private static Sequencer afterTheSale() {
         var sequencer = new Sequencer(EMPTY_LOG, RULES, WindowSize.of(64), new RuleActivity());
         judge(sequencer, SALE);
+        judge(sequencer, SALE.withKey("closed"));
+        judge(
+                sequencer,
+                Append.of(Event.of("Sold", "seat:B2"), Event.of("Sold", "seat:B2"))
+                        .withKey("seat:A1"));
         return sequencer;
     }
 
@@ -55,6 +62,8 @@ class FlippedWindowTest {
         answers.add(judge(sequencer, SALE));
         answers.add(judge(sequencer, SALE.withKey("b").onlyIf(Clause.noneEver(Query.typeAndTags("Sold", "seat:A1")))));
         answers.add(judge(sequencer, SALE.withKey("c")));
+        answers.add(judge(sequencer, Append.of(Event.of("Seen")).withKey("closed")));
+        answers.add(judge(sequencer, Append.of(Event.of("Seen")).withKey("seat:A1")));
         return answers;
     }
 
