@@ -30,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupRestorer implements AutoCloseable {
 
-    private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
+    /** The last is the draft of the mark, which is the first thing that a restore writes. */
+    private static final Set<String> HARMLESS = Set.of("lock", "lost+found", "restored.new");
 
-    /** All that a restore itself writes. So no folder of a node, an import or a promotion passes for an interrupted one. */
+    /**
+     * All that a restore writes, and a node before it refuses an unfinished one. So no folder of a member, an import or a promotion
+     * passes for an interrupted restore.
+     */
     private static final Pattern OF_A_RESTORE =
-            Pattern.compile("log|index(\\.incoming|\\.deleted)?|(restored|restore-id|format)(-copy)?(\\.new)?");
+            Pattern.compile("log|synced|index(\\.incoming|\\.deleted)?|(restored|restore-id|format)(-copy)?(\\.new)?");
 
     private final FolderLock lock;
     private final RestoreMark mark;
@@ -64,7 +68,9 @@ public final class BackupRestorer implements AutoCloseable {
             // Again, since another restore may have had the lock.
             boolean isResumed = requireUsable(folder, evenIfFinished);
             var mark = new RestoreMark(folder);
-            mark.begin();
+            // A finished mark stays, in case this run is refused. It names the log's end, so it vouches for no log that
+            // has changed.
+            if (!mark.isFinished()) mark.begin();
             Disk.deleteTree(folder.resolve("index.incoming"));
             return new BackupRestorer(folder, lock, mark, isResumed);
         } catch (IOException | RuntimeException e) {

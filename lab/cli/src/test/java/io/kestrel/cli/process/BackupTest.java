@@ -305,6 +305,36 @@ class BackupTest extends SecureProcessTest {
         assertThat(restoreInto(folder)).isEqualTo(whole);
     }
 
+    @Test
+    void aRestoreGoesOnAfterAKillAtItsFirstFileAndAfterANodeWasRefused() throws IOException {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        backUp();
+        Path folder = Files.createDirectory(dir.resolve("target"));
+        Files.createFile(folder.resolve("restored.new"));
+        JsonNode whole = restoreInto(folder);
+
+        new RestoreMark(folder).begin();
+        // A node notes this before it finds that the restore did not finish.
+        Files.createFile(folder.resolve("synced"));
+        assertThat(restoreInto(folder)).isEqualTo(whole);
+    }
+
+    @Test
+    void aRestoreThatIsRefusedLeavesAFinishedOneFinished() {
+        start(1);
+        committed(client().append(sale("A1", "ada")));
+        committed(client().append(sale("A2", "ada")));
+        backUp();
+        Path again = dir.resolve("restored");
+        restoreInto(again.resolve("n1"));
+
+        CommandRun.of("restore", backup(), "--dir", again.toString(), "--base-port", "0", "--through", "1")
+                .endedWith(ExitCode.FAILED);
+
+        assertThat(new RestoreMark(again.resolve("n1")).isFinished()).isTrue();
+    }
+
     private JsonNode restoreInto(Path folder, String... options) {
         return restore(backup(), folder, options).succeeded().json();
     }
