@@ -239,6 +239,11 @@ public interface Consensus extends AutoCloseable {
         return false;
     }
 
+    /** Whether it has become slow, and enough others are left to take its calls. */
+    default boolean turnsBalancersAway() {
+        return false;
+    }
+
     /** Figures for operators, as JSON-like values. */
     Map<String, Object> details();
 

@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** How the voters compare, for a voter's status. */
-record SlowReport(VoterComparison comparison, Diagnosis diagnosis) {
-    static final SlowReport NONE = new SlowReport(new VoterComparison(0, Map.of(), (_, _) -> false), Diagnosis.NONE);
+record SlowReport(VoterComparison comparison, Diagnosis diagnosis, boolean turnsBalancersAway) {
+    static final SlowReport NONE =
+            new SlowReport(new VoterComparison(0, Map.of(), (_, _) -> false), Diagnosis.NONE, false);
 
     /** A node warns only of its own trouble. The text has no figures, since each change of it is logged. */
     Stream<String> warnings(String self) {

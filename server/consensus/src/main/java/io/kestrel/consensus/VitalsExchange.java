@@ -102,7 +102,7 @@ final class VitalsExchange {
         var comparison = new VoterComparison(voters.size(), new TreeMap<>(latest), this::areApart);
         Diagnosis diagnosis = slowVoters.review(comparison, leader, raft.term(), nowNanos);
         logChanges(report.diagnosis(), diagnosis);
-        report = new SlowReport(comparison, diagnosis);
+        report = new SlowReport(comparison, diagnosis, diagnosis.turnsBalancersAway(context.id(), meter, comparison));
     }
 
     private boolean areApart(String one, String other) {

@@ -414,6 +414,11 @@ final class Voter implements Consensus {
     }
 
     @Override
+    public boolean turnsBalancersAway() {
+        return ticker.driver().slowReport().turnsBalancersAway();
+    }
+
+    @Override
     public boolean hasVoted() {
         return context.addresses().hasVoted(context.id());
     }

@@ -99,7 +99,7 @@ record StatusReport(
                 state.readiness().isReady(),
                 consensus.role() == NodeStatus.Role.LEADER,
                 consensus.term(),
-                serving.isCutOff() || consensus.isSlow());
+                serving.isCutOff() || consensus.turnsBalancersAway());
     }
 
     private @Nullable String waitingFor(boolean ready) {

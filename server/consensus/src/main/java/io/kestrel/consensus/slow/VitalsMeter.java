@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,8 @@ public final class VitalsMeter {
     private static final long IDLE_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long IDLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The log in memory reached this index at that time. */
-    private record Appended(long index, long atNanos) {}
+    /** The log in memory was seen at this index at that time, and was shorter at the tick before. */
+    private record Appended(long index, long atNanos, long tickBeforeNanos) {}
 
     private static final class Probes {
         final RecentWaits roundTrips = new RecentWaits();
@@ -43,6 +44,7 @@ public final class VitalsMeter {
     private long sliceEndNanos;
     private long lastIndex;
     private long appendedNanos;
+    private long leastSyncNanos = Long.MAX_VALUE;
 
     public VitalsMeter(long nowNanos) {
         tickNanos = nowNanos;
@@ -76,14 +78,16 @@ public final class VitalsMeter {
 
     private void watchDisk(long nowNanos, long elapsedNanos, long index, long syncedIndex) {
         if (index < lastIndex) unsynced.removeIf(appended -> appended.index > index);
-        if (index > lastIndex) {
+        // What the log has at the first tick was not written by this process.
+        if (index > lastIndex && lastIndex > 0) {
             appendedNanos = nowNanos;
             // While the disk hangs, the oldest is all that matters.
             if (unsynced.isEmpty() || nowNanos - unsynced.getFirst().atNanos < 10 * SILENCE_NANOS)
-                unsynced.add(new Appended(index, nowNanos));
+                unsynced.add(new Appended(index, nowNanos, nowNanos - elapsedNanos));
         }
         lastIndex = index;
-        while (unsynced.peek() instanceof Appended oldest && oldest.index <= syncedIndex) unsynced.remove();
+        while (unsynced.peek() instanceof Appended oldest && oldest.index <= syncedIndex)
+            leastSyncNanos = Math.min(leastSyncNanos, nowNanos - unsynced.remove().tickBeforeNanos);
         if (unsynced.peek() instanceof Appended oldest) disk.add(nowNanos - oldest.atNanos, elapsedNanos);
     }
 
@@ -137,6 +141,23 @@ public final class VitalsMeter {
 
     public void keepOnly(Collection<String> peers) {
         links.keySet().retainAll(peers);
+    }
+
+    /** The quickest that this process has ever found a part. For the link, that is the round trip to a majority. */
+    long leastMicros(SlowPart part, int majority) {
+        return TimeUnit.NANOSECONDS.toMicros(
+                switch (part) {
+                    case PROCESSOR -> 0;
+                    case DISK -> leastSyncNanos;
+                    case LINK ->
+                        LongStream.concat(
+                                        LongStream.of(0),
+                                        links.values().stream().mapToLong(link -> link.leastNanos))
+                                .sorted()
+                                .skip(majority - 1)
+                                .findFirst()
+                                .orElse(Long.MAX_VALUE);
+                });
     }
 
     /** Null during the first three seconds, also after a pause. */

@@ -82,7 +82,7 @@ public record VoterComparison(int voterCount, Map<String, Vitals> vitals, BiPred
         return out.recent().max(back.recent()).minus(distanceMicros);
     }
 
-    private int majority() {
+    int majority() {
         return voterCount / 2 + 1;
     }
 

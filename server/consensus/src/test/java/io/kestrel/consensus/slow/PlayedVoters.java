@@ -39,6 +39,7 @@ final class PlayedVoters {
         LongSupplier delay = () -> 0;
 
         Diagnosis diagnosis = Diagnosis.NONE;
+        boolean turnsBalancersAway;
 
         private final VitalsMeter meter = new VitalsMeter(0);
         private final SlowVoters judge;
@@ -104,6 +105,7 @@ final class PlayedVoters {
             var comparison = new VoterComparison(
                     all.size(), latest, (a, b) -> !machine(a).zone.equals(machine(b).zone));
             diagnosis = judge.review(comparison, leader.id, term, now * MILLI);
+            turnsBalancersAway = diagnosis.turnsBalancersAway(id, meter, comparison);
             named |= !diagnosis.slow().isEmpty();
             if (leads() && diagnosis.giveWay() instanceof Diagnosis.GiveWay giveWay) {
                 if (handOversWork)

@@ -70,6 +70,7 @@ class SlowVotersTest {
 
         assertThat(voters.until(20_000, () -> !voters.allName(sick, sickness.part)))
                 .isEqualTo(20_000);
+        assertThat(voters.all).filteredOn(each -> each.turnsBalancersAway).containsExactly(sick);
         sick.cure();
         assertThat(voters.until(MINUTE, voters::noneIsNamed)).isBetween(1000L, 6000L);
         assertThat(voters.handOvers).isEmpty();
@@ -218,6 +219,38 @@ class SlowVotersTest {
             assertThat(away).isGreaterThan(before * 3 / 2);
             before = away;
         }
+    }
+
+    /** Or no rolling update would get past it. */
+    @ParameterizedTest
+    @EnumSource(names = {"LINK_OF_40_MS", "LINK_OF_400_MS", "SYNCS_OF_50_MS", "SYNCS_OF_500_MS"})
+    void aVoterThatWasNeverQuickerIsNamedButPassesItsHealthChecks(Sickness sickness) {
+        for (int count : List.of(3, 5)) {
+            var voters = new PlayedVoters(count, 1);
+            voters.millisAnEntry = 10;
+            Machine slow = voters.machine("n2");
+            sickness.strike.accept(slow, voters);
+
+            assertThat(voters.until(MINUTE, () -> slow.turnsBalancersAway)).isEqualTo(MINUTE);
+            assertThat(voters.allName(slow, sickness.part)).isTrue();
+        }
+    }
+
+    /** Each is slow whenever it has clients, and so is left alone for ever longer. */
+    @Test
+    void aSlownessThatFollowsTheClientsLeavesAMajorityToTheBalancers() {
+        PlayedVoters voters = warm(3, 1);
+        long mostNamed = 0;
+        for (int round = 0; round < 15; round++) {
+            Machine loaded = voters.all.get(round % 3);
+            loaded.stopFor(80, 100);
+            voters.run(4500);
+            loaded.cure();
+            voters.run(500);
+            mostNamed = Math.max(mostNamed, loaded.diagnosis.slow().size());
+            assertThat(voters.all).filteredOn(each -> each.turnsBalancersAway).hasSizeLessThan(2);
+        }
+        assertThat(mostNamed).isEqualTo(3);
     }
 
     @Test
