@@ -48,6 +48,11 @@ some versions [crash beside RocksDB](native-crash.md). We kept the promise that 
 needs `Unsafe`; where that is forbidden, the client asks for no blocks. The timing program and the patch for zstd-jni are
 in [paths/block-decoders](paths/block-decoders).
 
+**Later: the application's own zstd-jni is borrowed** (`BorrowedZstd`), if it has a release that is safe beside RocksDB, and once a thread has unpacked 32 MiB. The client still
+brings no native decoder, so nothing can clash. In `onsale --scale 0.1` on five busy cores, with the decoder switched every 134 ms, unpacking took 27% less time, which is 4% of the
+clients' loops. Blocks are small there. At full size it took 0.73 cores, so by this and the table 0.2 to 0.35 should be saved. That was not timed. **Only applications that have zstd-jni
+gain,** and the benchmark's load is one. Loading it stops one loop once, for about 50 ms.
+
 ## Lag
 
 At 9,000 appends a second on the quiet machine, subscribers' p99 was 11.0 ms, and buyers', who make two round trips, 9.7.
