@@ -31,14 +31,18 @@ public final class BareGroup {
         }
     }
 
-    private static final int TYPICAL_BYTES = 256;
+    private static final int MOST_FIRST_BYTES = 1024;
+
+    /** The writer asks for room for the longest numbers. */
+    private static final int SLACK_BYTES = 32;
 
     private final ProtoReader in;
-    private final ProtoWriter out = new ProtoWriter(TYPICAL_BYTES);
+    private final ProtoWriter out;
     private final int mostBytes;
 
     private BareGroup(ByteBuffer group, int mostBytes) {
         this.mostBytes = mostBytes;
+        out = new ProtoWriter(Math.min(mostBytes, MOST_FIRST_BYTES - SLACK_BYTES) + SLACK_BYTES);
         in = new ProtoReader(group.array(), 0);
         in.open(group.array(), group.arrayOffset() + group.position(), group.remaining());
     }
@@ -50,10 +54,16 @@ public final class BareGroup {
     public static ByteBuffer of(ByteBuffer group, boolean lone, int mostBytes) {
         var bare = new BareGroup(group, mostBytes);
         try {
-            return bare.copy(lone ? Message.APPEND : Message.GROUP) ? ByteBuffer.wrap(bare.out.toByteArray()) : group;
+            return bare.copy(lone ? Message.APPEND : Message.GROUP) ? bare.finish() : group;
         } catch (IOException e) {
             throw new IllegalArgumentException("not the bytes of a valid group", e);
         }
+    }
+
+    /** An array that has grown may be half empty, and nobody is charged for that. */
+    private ByteBuffer finish() {
+        if (out.heldBytes() > MOST_FIRST_BYTES) return ByteBuffer.wrap(out.toByteArray());
+        return ByteBuffer.wrap(out.finish().bytes(), 0, out.size());
     }
 
     /** Returns whether it fits. */

@@ -1,6 +1,7 @@
 package io.kestrel.node.commit;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.consensus.peer.PeerNetwork;
 import io.kestrel.index.api.IndexView;
 import io.kestrel.node.admission.Charge;
@@ -13,10 +14,10 @@ import io.kestrel.node.work.ColdLookUps;
 import io.kestrel.node.work.Workers;
 import io.kestrel.sequencer.Findings;
 import io.kestrel.sequencer.flat.FlatGroup;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -76,13 +77,12 @@ final class WitnessService implements PeerNetwork.Handler {
                 question.getPosition(),
                 view.end().closedKeys(),
                 view.end().rules());
-        byte[] bodies = question.getBodies().toByteArray();
         List<FlatGroup> groups = new ArrayList<>();
         for (int i = 0, at = 0; i < question.getLengthsCount(); at += question.getLengths(i++)) {
             int length = question.getLengths(i);
             if (length > PendingAppend.MOST_SMALL_BYTES) throw new IllegalArgumentException("too large for a bundle");
-            Objects.checkFromIndexSize(at, length, bodies.length);
-            groups.add(FlatGroup.read(bodies, at, length, question.getIsLone(i)));
+            byte[] body = question.getBodies().substring(at, at + length).toByteArray();
+            groups.add(FlatGroup.read(body, 0, length, question.getIsLone(i)));
         }
 
         BundleLookUp.expect(view, groups, group -> group);
@@ -101,10 +101,13 @@ final class WitnessService implements PeerNetwork.Handler {
         return own.isEmpty() ? NOTHING : own.getFirst().toByteArray();
     }
 
+    /** Its bodies stay in the array. */
     private static WitnessWire.Question parse(byte[] bytes) {
         try {
-            return WitnessWire.Question.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException malformed) {
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+            in.enableAliasing(true);
+            return WitnessWire.Question.parseFrom(in);
+        } catch (IOException malformed) {
             throw new UncheckedIOException(malformed);
         }
     }

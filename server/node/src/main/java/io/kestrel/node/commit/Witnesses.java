@@ -1,7 +1,7 @@
 package io.kestrel.node.commit;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.kestrel.consensus.Consensus;
 import io.kestrel.consensus.peer.Peers;
 import io.kestrel.log.batch.ChainHead;
@@ -56,8 +56,6 @@ final class Witnesses {
 
     /** A new wait moves an average by this part of the difference. */
     private static final int SMOOTHING = 4;
-
-    private static final int TYPICAL_BARE_BYTES = 400;
 
     private static final class Voter {
         /** When each of its open calls began, oldest first. */
@@ -187,15 +185,21 @@ final class Witnesses {
         var question = WitnessWire.Question.newBuilder()
                 .setPosition(head.position())
                 .setTimestampMillis(head.timestampMillis());
-        ByteString.Output bodies = ByteString.newOutput(TYPICAL_BARE_BYTES * appends.size());
+        List<ByteBuffer> bodies = new ArrayList<>(appends.size());
+        int bytes = 0;
         for (PendingAppend pending : appends) {
             ByteBuffer body = BareBody.of(pending.group);
             question.addClients(pending.caller.client())
                     .addIsLone(pending.group.isLone())
                     .addLengths(body.remaining());
-            bodies.write(body.array(), body.arrayOffset() + body.position(), body.remaining());
+            bodies.add(body);
+            bytes += body.remaining();
         }
-        return question.setBodies(bodies.toByteString()).build().toByteArray();
+        ByteBuffer all = ByteBuffer.allocate(bytes);
+        bodies.forEach(all::put);
+        return question.setBodies(UnsafeByteOperations.unsafeWrap(all.array()))
+                .build()
+                .toByteArray();
     }
 
     private static List<@Nullable Note> notesIn(byte[] reply, int appends) {
