@@ -178,10 +178,9 @@ public final class Findings {
 
     /** What another node needs, beside the group and the head, to compare its findings. They must be advanced with rules. */
     public byte[] countsToBytes() {
-        List<RunningCount> counts = isDoomed() ? tallies() : counts();
-        ByteBuffer out = ByteBuffer.allocate(RunningCount.BYTES * counts.size());
-        for (int i = 0; i < counts.size(); i++)
-            out.putLong(counts.get(i).value).putLong(counts.get(i).second());
+        RunningCount[] counts = isDoomed() ? tallies() : counts();
+        ByteBuffer out = ByteBuffer.allocate(RunningCount.BYTES * counts.length);
+        for (RunningCount count : counts) out.putLong(count.value).putLong(count.second());
         return out.array();
     }
 
@@ -231,7 +230,7 @@ public final class Findings {
         for (int member = 0; balances != null && member < balances.length; member++) {
             if (balances[member].progress() instanceof RuledTags.Progress progress) ruled.put(member, progress);
         }
-        return CheckProgress.of(counts(), ruled);
+        return CheckProgress.of(List.of(counts()), ruled);
     }
 
     /**
@@ -239,26 +238,34 @@ public final class Findings {
      * earlier than any that the other attempt saw.
      */
     public void continueFrom(CheckProgress earlier, RuleSet expected) {
-        if (earlier.hasBalances(tallies().size())) {
+        if (earlier.hasBalances(tallies().length)) {
             Balances[] members = balancesUnder(expected);
             for (int member = 0; member < members.length; member++)
                 members[member].continueFrom(earlier.ofRuledTags(member));
         }
-        earlier.passTo(counts());
+        earlier.passTo(List.of(counts()));
     }
 
-    private List<RunningCount> tallies() {
-        List<RunningCount> counts = new ArrayList<>();
-        Collections.addAll(counts, shared);
-        for (Tally[] tallies : own) Collections.addAll(counts, tallies);
-        return counts;
+    /** The array must not be changed. */
+    private Tally[] tallies() {
+        if (shared.length == 0 && own.length == 1) return own[0];
+        List<Tally> all = new ArrayList<>();
+        Collections.addAll(all, shared);
+        for (Tally[] tallies : own) Collections.addAll(all, tallies);
+        return all.toArray(Tally[]::new);
     }
 
-    private List<RunningCount> counts() {
-        List<RunningCount> counts = tallies();
-        if (balances == null) return counts;
+    private RunningCount[] counts() {
+        Tally[] tallies = tallies();
+        if (balances == null) return tallies;
+        int size = tallies.length;
+        for (Balances member : balances) size += member.size();
+
+        RunningCount[] counts = new RunningCount[size];
+        System.arraycopy(tallies, 0, counts, 0, tallies.length);
+        int at = tallies.length;
         for (Balances member : balances) {
-            for (int i = 0; i < member.size(); i++) counts.add(member.get(i));
+            for (int i = 0; i < member.size(); i++) counts[at++] = member.get(i);
         }
         return counts;
     }
