@@ -60,6 +60,14 @@ public final class Tick {
         nappedSinceCommitNanos = 0;
     }
 
+    /**
+     * An append has waited behind its crowd. Such commits are slow with no backlog, and each waits for many ticks of those before it, so
+     * they would keep the ticks at their longest.
+     */
+    public void waitedInLine() {
+        commitNanos = 0;
+    }
+
     void napped(long wantedNanos, long tookNanos) {
         long late = Math.max(0, Math.min(MOST_LATENESS_NANOS, tookNanos - wantedNanos - USUAL_LATENESS_NANOS));
         latenessNanos += (late - latenessNanos) / NAPS_AVERAGED;

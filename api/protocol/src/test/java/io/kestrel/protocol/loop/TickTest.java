@@ -76,6 +76,18 @@ class TickTest {
         assertThat(tick.stretchNanos()).isLessThan(1_000_000);
     }
 
+    @Test
+    void aCrowdsOwnLineIsNoBacklog() {
+        nap(100, 300_000);
+
+        for (int i = 0; i < 5000; i++) {
+            tick.waitedInLine();
+            tick.committed(100_000_000);
+        }
+
+        assertThat(tick.stretchNanos()).isLessThan(1_000_000);
+    }
+
     private void work(int passes, long lateNanos, long commitNanos) {
         for (int pass = 0; pass < passes; pass++) {
             nap(1, lateNanos);

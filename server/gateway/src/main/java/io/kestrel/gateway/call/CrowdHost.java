@@ -7,6 +7,7 @@ import io.kestrel.model.RuleSet;
 import io.kestrel.node.api.Caller;
 import io.kestrel.node.api.EventStore;
 import io.kestrel.node.api.IndexAccess;
+import io.kestrel.protocol.loop.Tick;
 import io.kestrel.sequencer.flat.FlatGroup;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.util.List;
@@ -48,7 +49,11 @@ record CrowdHost(EventStore store, LongAdder unanswered) implements CrowdGate.Ho
 
     @Override
     public Executor executorOfThisCall() {
-        return ThreadExecutorMap.currentExecutor() instanceof Executor loop ? loop : Thread::startVirtualThread;
+        if (!(ThreadExecutorMap.currentExecutor() instanceof Executor loop)) return Thread::startVirtualThread;
+        return released -> loop.execute(() -> {
+            Tick.ofThisThread().waitedInLine();
+            released.run();
+        });
     }
 
     @Override
