@@ -8,12 +8,15 @@ import java.util.function.LongSupplier;
 
 /**
  * One hot tag's appends: a window of them is in flight, and the rest wait in their order of arrival. The window is never smaller
- * than what all other callers have in flight, and it doubles for as long as the line stands. So a burst is spread out, but a lasting
- * demand gets all that the cluster can give, and a lasting overload is refused where any other is.
+ * than what all other callers have in flight, or than what the cluster answers promptly, and it doubles for as long as the line stands.
+ * So a burst is spread out, but a lasting demand gets all that the cluster can give, and a lasting overload is refused where any other is.
  */
 final class TagLine {
-    /** Enough to keep the leader busy, and a few milliseconds of its work. */
+    /** A few milliseconds of the leader's work. */
     static final int FIRST_WINDOW = 512;
+
+    /** As many may be in flight as are answered in this time. So the window grows while answers are quicker, and shrinks otherwise. */
+    static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     static final long DOUBLING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -32,6 +35,12 @@ final class TagLine {
     private final Queue<Waiter> waiting = new PriorityQueue<>(SOONEST_DUE);
     private int window = FIRST_WINDOW;
     private long others;
+
+    /** How many are answered in {@link #PROMPT_NANOS}, on average over about that time. */
+    private double answeredPromptly;
+
+    private int answersSinceReview;
+    private long reviewedNanos;
     private int inFlight;
     private long arrivals;
     private long lastArrivalNanos;
@@ -48,6 +57,7 @@ final class TagLine {
         this.othersInFlight = othersInFlight;
         this.lastArrivalNanos = nowNanos;
         this.periodBeganNanos = nowNanos;
+        this.reviewedNanos = nowNanos;
     }
 
     int calls() {
@@ -78,12 +88,14 @@ final class TagLine {
 
     synchronized void onAnswered() {
         calls = --inFlight + waiting.size();
+        answersSinceReview++;
         if (!waiting.isEmpty() && hasRoom()) releaseNext();
     }
 
     /** Returns false once the tag has cooled down. Nobody waits here after that. */
     synchronized boolean review(long nowNanos) {
         others = othersInFlight.getAsLong();
+        countAnswers(nowNanos);
         if (!waiting.isEmpty() && nowNanos - standingSinceNanos >= DOUBLING_NANOS) {
             window = Math.min(2 * window, LARGEST_WINDOW);
             standingSinceNanos = nowNanos;
@@ -97,8 +109,17 @@ final class TagLine {
         return !closed;
     }
 
+    /** A review may come very late. */
+    private void countAnswers(long nowNanos) {
+        double periods = (double) (nowNanos - reviewedNanos) / PROMPT_NANOS;
+        answeredPromptly =
+                periods < 1 ? answeredPromptly * (1 - periods) + answersSinceReview : answersSinceReview / periods;
+        answersSinceReview = 0;
+        reviewedNanos = nowNanos;
+    }
+
     private boolean hasRoom() {
-        return inFlight < Math.max(window, others);
+        return inFlight < Math.max(window, others) || inFlight < answeredPromptly;
     }
 
     private void releaseNext() {

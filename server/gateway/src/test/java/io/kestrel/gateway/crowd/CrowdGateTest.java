@@ -73,6 +73,26 @@ class CrowdGateTest implements CrowdGate.Host {
     }
 
     @Test
+    void theWindowGrowsWhileAnswersAreQuickAndShrinksOnceTheyAreSlow() {
+        crowd(30_000, CrowdGateTest::withinLimit);
+
+        answerEvery(10, 5);
+        assertThat(inFlight).hasSizeGreaterThan(4 * FIRST_WINDOW);
+
+        pass(100);
+        answerAll();
+        assertThat(inFlight).hasSize(FIRST_WINDOW);
+    }
+
+    @Test
+    void slowAnswersEarnNoLargerWindow() {
+        crowd(30_000, CrowdGateTest::withinLimit);
+        answerEvery(50, 3);
+
+        assertThat(inFlight.size()).isBetween(FIRST_WINDOW, FIRST_WINDOW + UNTIL_FOUND);
+    }
+
+    @Test
     void nobodyElseWaits() {
         crowd(10_000, CrowdGateTest::withinLimit);
 
@@ -239,6 +259,13 @@ class CrowdGateTest implements CrowdGate.Host {
         calls++;
         unanswered++;
         return gate.append(FlatGroup.of(Group.of(append)), caller).whenComplete((_, _) -> unanswered--);
+    }
+
+    private void answerEvery(int millis, int times) {
+        for (int i = 0; i < times; i++) {
+            answerAll();
+            pass(millis);
+        }
     }
 
     private void answerAll() {
