@@ -460,8 +460,14 @@ public final class Call {
     /** As {@link #scan}, for events of which the caller will be told nothing but a position. */
     public boolean scanBeyondScope(Snapshot snapshot, Selection selection, PageSink sink) {
         var sentAtNanos = new AtomicLong(System.nanoTime());
-        try (PagePool.Slot slot = openSlot(keepAlive(sentAtNanos, () -> sink.accept(List.of(), false)));
-                ScanBudgets.Stream budget = admission.scans().open(caller.token(), slot::requireOpen)) {
+        Runnable sendEmptyPage = () -> sink.accept(List.of(), false);
+        // A client's timeout bounds its wait for each page, and may be short where no search is long.
+        Runnable whileInLine = keepAlive(sentAtNanos, ScanBudgets.LINE_NANOS, sendEmptyPage);
+        try (PagePool.Slot slot = openSlot(keepAlive(sentAtNanos, sendEmptyPage));
+                ScanBudgets.Stream budget = admission.scans().open(caller.token(), () -> {
+                    slot.requireOpen();
+                    whileInLine.run();
+                })) {
             // The timeout bounds the wait for the start of an answer.
             if (!hasScanned) slot.beginBy(caller.deadlineNanos());
             hasScanned = true;
@@ -492,8 +498,12 @@ public final class Call {
 
     /** A client takes silence for a dead node, so a long search sends empty pages. */
     Runnable keepAlive(AtomicLong sentAtNanos, Runnable sendEmptyPage) {
+        return keepAlive(sentAtNanos, LONGEST_SILENCE_NANOS, sendEmptyPage);
+    }
+
+    private Runnable keepAlive(AtomicLong sentAtNanos, long silenceNanos, Runnable sendEmptyPage) {
         return () -> {
-            if (System.nanoTime() - sentAtNanos.get() < LONGEST_SILENCE_NANOS || !writable.getAsBoolean()) return;
+            if (System.nanoTime() - sentAtNanos.get() < silenceNanos || !writable.getAsBoolean()) return;
             sendEmptyPage.run();
             sentAtNanos.set(System.nanoTime());
         };

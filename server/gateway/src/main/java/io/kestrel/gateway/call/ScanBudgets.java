@@ -1,10 +1,12 @@
 package io.kestrel.gateway.call;
 
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -20,17 +22,19 @@ final class ScanBudgets {
     /** For encoding and sending, and for the reader's own work if it shares the machine. */
     static final long NANOS_A_BYTE = 16;
 
-    /** Each stream gets a page at least this often, however many they are, since a client's timeout bounds its wait for each. */
+    /** Each stream gets a page at least this often, however many they are. */
     static final long LONGEST_ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** How often one that waits in line sees to its call. */
-    private static final long LINE_MILLIS = 500;
+    static final long LINE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** One token's. */
     private final class Budget {
-        final Semaphore firstInLine = new Semaphore(1, true);
+        /** No lock, since a timed wait for one loses its place whenever it sees to its call. */
+        final Queue<Thread> line = new ConcurrentLinkedQueue<>();
+
         final AtomicInteger streams = new AtomicInteger();
         private double owedNanos;
         private long reckonedNanos = nanoTime.getAsLong();
@@ -87,24 +91,17 @@ final class ScanBudgets {
 
         /** Blocks until the token has paid for all pages before this one. The caller should hold no page meanwhile. */
         void pay(long bytes, long searchNanos) {
-            while (isHeldBack()) {
-                if (tryPayInTurn(bytes * NANOS_A_BYTE + searchNanos)) return;
-                requireOpen.run();
-            }
-        }
-
-        private boolean tryPayInTurn(long workNanos) {
+            if (!isHeldBack()) return;
+            Thread self = Thread.currentThread();
+            budget.line.add(self);
             try {
-                if (!budget.firstInLine.tryAcquire(LINE_MILLIS, TimeUnit.MILLISECONDS)) return false;
-            } catch (InterruptedException e) {
-                throw new IllegalStateException("calls are never interrupted", e);
-            }
-            try {
-                for (long nanos; (nanos = budget.tryPay(workNanos)) > 0; requireOpen.run())
+                for (; !self.equals(budget.line.peek()); requireOpen.run()) LockSupport.parkNanos(LINE_NANOS);
+                long workNanos = bytes * NANOS_A_BYTE + searchNanos;
+                for (long nanos; isHeldBack() && (nanos = budget.tryPay(workNanos)) > 0; requireOpen.run())
                     park.accept(Math.min(nanos, LOOK_NANOS));
-                return true;
             } finally {
-                budget.firstInLine.release();
+                budget.line.remove(self);
+                LockSupport.unpark(budget.line.peek());
             }
         }
 

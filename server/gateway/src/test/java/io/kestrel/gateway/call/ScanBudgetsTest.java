@@ -3,7 +3,10 @@ package io.kestrel.gateway.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,43 @@ class ScanBudgetsTest {
     @Test
     void inAnyCrowdEachGetsAPageWithinItsClientsTimeout() {
         assertThat(millisForARound(streams(1, 4000), PAGE_BYTES, 50)).isBetween(2900L, 3010L);
+    }
+
+    @Test
+    void oneThatSeesToItsCallKeepsItsPlaceInTheLine() throws InterruptedException {
+        List<ScanBudgets.Stream> crowd = streams(1, 3);
+        crowd.getFirst().pay(PAGE_BYTES, 0);
+        var goOn = new CompletableFuture<Void>();
+        var firstIsIn = new CompletableFuture<Void>();
+        var secondIsIn = new CompletableFuture<Void>();
+        var secondGoesOn = new CompletableFuture<Void>();
+        var thirdLooks = new Semaphore(0);
+        Thread first = payOnAThread(() -> {
+            firstIsIn.complete(null);
+            goOn.join();
+        });
+        firstIsIn.join();
+        Thread second = payOnAThread(() -> {
+            secondIsIn.complete(null);
+            secondGoesOn.join();
+        });
+        secondIsIn.join();
+        Thread third = payOnAThread(thirdLooks::release);
+        thirdLooks.acquire();
+
+        goOn.complete(null);
+        first.join();
+        boolean thirdHasPassed = third.join(Duration.ofNanos(2 * ScanBudgets.LINE_NANOS));
+        secondGoesOn.complete(null);
+        second.join();
+        third.join();
+
+        assertThat(thirdHasPassed).isFalse();
+    }
+
+    private Thread payOnAThread(Runnable seeToItsCall) {
+        ScanBudgets.Stream stream = budgets.open(1, seeToItsCall);
+        return Thread.ofPlatform().daemon().start(() -> stream.pay(PAGE_BYTES, 0));
     }
 
     @Test

@@ -1,0 +1,10 @@
+# A scan in a crowd could wait half a minute for a page
+
+**How it showed.** An independent check ran 64 threads against one budget, with a round of three seconds. One wait in eleven took over ten seconds, and the longest 27.
+
+**Cause.** The line was a fair semaphore. A waiter gave up every half second to see to its call, and so went to the back. Its test had one thread. Also, a waiting scan was silent for up to 1.5 s,
+which is longer than some clients' timeout for a page.
+
+**Fix.** The line is a queue in which a waiter stays. The longest wait is then 3.07 s, with as many pages served. A waiting scan sends an empty page about every quarter of a second.
+
+**Test.** `ScanBudgetsTest.oneThatSeesToItsCallKeepsItsPlaceInTheLine`.
