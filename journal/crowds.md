@@ -106,3 +106,15 @@ work, so **no figure is this change's alone.**
 | Calls with neither an answer nor a time to retry | 6,186 | 0 | 0 |
 
 In a storm the load takes 14 cores, on the threads that also carry the bystanders' calls. We suspect that making 50,000 calls at once there is what is left of the slowdown, but have not measured it.
+
+## A window that follows the answers
+
+`storm --rules` took 0.47 s at full size on `a3107363`, with a slowdown of 13. Before the gate it had taken 0.20 to 0.36 s, with no worse a slowdown. **The cause below is
+reasoned from the code, and neither change was timed:** five cores are full long before the window binds.
+
+Two fronts had 1,024 appends in flight for 0.25 s, and then 2,048. If those windows were always full, an append's round trip was 14 ms, and the window was chosen for 7.
+
+- **The gate's wait counted as a backlog,** so the gateway's [ticks](ticks.md#ticks-that-grow-with-a-backlog) could grow to 8 ms. Each window waits for a tick, so longer ticks made the wait longer.
+  A loop that lets a waiting append go on now forgets its backlog. A client cannot tell the two apart, so its ticks still grow in a storm.
+- **A window is now at least what the line has answered in 30 ms.** It grows while a round trip takes less, and falls back to 512 otherwise. So on the aged log, where a commit takes longer in the crowd's second, it
+  is as it was. A larger fixed window would have queued 100 ms of work on a small cluster. The price is that others may wait 30 ms behind a crowd, where they waited 14.
