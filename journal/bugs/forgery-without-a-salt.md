@@ -11,3 +11,6 @@ its real batches without a salt too. The store was not at fault.
 **Fix.** The forgery keeps the real batch's salt, which `Batch.salt` gives.
 
 **Test.** `ForgeryTest` now seals as a leader does, and at format 6 too. Both of its tests failed without the fix.
+
+`HealingTest` has a forger of its own, `Vandal`, whose shorter batches moved the ends of segments, so two tests failed. It now salts, and
+asserts that each length is the real one.

@@ -1,10 +1,14 @@
 package io.kestrel.cli.healing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.cli.local.LocalNode;
 import io.kestrel.log.SegmentLog;
 import io.kestrel.log.batch.Batch;
+import io.kestrel.log.batch.BatchWriter;
 import io.kestrel.log.batch.ChainHead;
 import io.kestrel.log.batch.EncodedAppend;
+import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.log.batch.LogEntry;
 import io.kestrel.log.segment.LogOptions;
 import io.kestrel.model.Event;
@@ -17,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -89,7 +94,11 @@ record Vandal(LocalNode node) {
         var append = EncodedAppend.of(
                 "key-" + real.firstPosition(),
                 List.of(event.withData(event.data().asText().replace("sale", "fake"))));
-        Batch fake = Batch.seal(chain, real.term(), real.timestampMillis(), List.of(append));
+        // With a salt where the real one has one, or segments would end elsewhere.
+        var writer = new BatchWriter(new SplittableRandom(entry.index()));
+        append.addTo(writer);
+        Batch fake = writer.seal(chain, real.term(), real.timestampMillis(), EntryFormat.ofBatch(real.bytes()));
+        assertThat(fake.bytes()).hasSameSizeAs(real.bytes());
         return new LogEntry(entry.index(), entry.term(), entry.kind(), fake.bytes());
     }
 }
