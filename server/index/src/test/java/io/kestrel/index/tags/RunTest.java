@@ -174,6 +174,49 @@ class RunTest {
         }
     }
 
+    /** Leading zeros, both cases, signs, the widest alphabets, and endings on both sides of what a word holds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"01", "0123456789", "0123456789abcdefABCDEF", "0-+.e", "\u0001z", "0z\u00e9\u20ac", "any"})
+    void namesThatLookLikeNumbersKeepTheirOwnCounts(String alphabet) throws IOException {
+        var random = new SplittableRandom(alphabet.hashCode());
+        byte[] letters = alphabet.equals("any") ? new byte[256] : alphabet.getBytes(UTF_8);
+        if (alphabet.equals("any")) for (int letter = 0; letter < 256; letter++) letters[letter] = (byte) letter;
+        var probe = new TermProbe();
+        for (int digits : new int[] {1, 2, 3, 6, 7, 8, 12, 13, 16, 17, 24, 55, 56, 57}) {
+            var postings = new TreeMap<byte[], List<Posting>>(Arrays::compareUnsigned);
+            List<byte[]> asked = new ArrayList<>();
+            int names = new int[] {1, 2, 129, 256, 257, 900}[random.nextInt(6)];
+            for (int n = 0; n < names; n++) {
+                byte[] name = new byte[1 + digits + (names == 900 ? random.nextInt(2) : 0)];
+                Arrays.fill(name, letters[0]);
+                for (int at = random.nextInt(4) == 0 ? random.nextInt(name.length) : 1; at < name.length; at++)
+                    name[at] = letters[random.nextInt(letters.length)];
+                postings.put(name, List.of(new Posting(n % 61, 1)));
+                asked.addAll(List.of(name, Arrays.copyOf(name, name.length - 1), Arrays.copyOf(name, name.length + 1)));
+                for (int other : new int[] {letters[0], letters[letters.length - 1], random.nextInt(256)}) {
+                    asked.add(name.clone());
+                    asked.getLast()[random.nextInt(name.length)] = (byte) other;
+                }
+            }
+
+            byte[] packed = CountPacker.pack(new Listed(postings));
+
+            for (byte[] name : asked) {
+                assertThat(PackedCounts.search(packed, probe.aimAt(name, 0, name.length), 1))
+                        .isEqualTo(
+                                postings.containsKey(name) ? PackedCounts.Outcome.FOUND : PackedCounts.Outcome.ABSENT);
+                assertThat(countsOf(probe.found)).isEqualTo(countsOf(postings.getOrDefault(name, List.of())));
+            }
+            for (int flip = 0; flip < 400; flip++) {
+                byte[] flipped = packed.clone();
+                flipped[random.nextInt(flipped.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                byte[] name = asked.get(random.nextInt(asked.size()));
+                if (PackedCounts.search(flipped, probe.aimAt(name, 0, name.length), 1) != PackedCounts.Outcome.DAMAGED)
+                    assertThat(countsOf(probe.found)).isEqualTo(countsOf(postings.getOrDefault(name, List.of())));
+            }
+        }
+    }
+
     @Test
     void countsThatLackRoomTakeThatOfTheFiltersBesideThem() throws IOException {
         var random = new SplittableRandom(1);
