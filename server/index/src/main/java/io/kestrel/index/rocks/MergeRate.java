@@ -6,6 +6,8 @@ import org.rocksdb.RateLimiter;
 final class MergeRate {
     private static final long REFILL_MICROS = 10_000;
     private static final int SLOWED_BY = 32;
+    /** About a tenth of a core, however far a pile of files has raised the cap. */
+    private static final long MOST_SLOWED_BYTES_PER_SECOND = 1 << 20;
 
     final RateLimiter limiter;
     private long bytesPerSecond;
@@ -31,7 +33,8 @@ final class MergeRate {
     }
 
     private void apply() {
-        if (limiter.isOwningHandle()) limiter.setBytesPerSecond(Math.ceilDiv(bytesPerSecond, slowed ? SLOWED_BY : 1));
+        long trickle = Math.min(Math.ceilDiv(bytesPerSecond, SLOWED_BY), MOST_SLOWED_BYTES_PER_SECOND);
+        if (limiter.isOwningHandle()) limiter.setBytesPerSecond(slowed ? trickle : bytesPerSecond);
     }
 
     synchronized void close() {

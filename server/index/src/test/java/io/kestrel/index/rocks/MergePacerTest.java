@@ -51,6 +51,17 @@ class MergePacerTest {
         assertThat(ratesDuringNaps).containsExactly(CAP, CAP);
     }
 
+    @Test
+    void aCapThatAPileOfFilesHasRaisedIsSlowedAsFar() {
+        nowNanos += 10_000_000_000L;
+        lateNaps = 1;
+        rate.setCap(8 * CAP);
+
+        pacer.look();
+
+        assertThat(ratesDuringNaps).containsExactly(8 * CAP, CAP / 32);
+    }
+
     private void nap(long nanos) {
         ratesDuringNaps.add(rate.limiter.getBytesPerSecond());
         nowNanos += nanos + (lateNaps-- > 0 ? 1_000_000 : 0);
