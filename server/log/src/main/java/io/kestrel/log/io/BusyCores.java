@@ -26,7 +26,7 @@ public final class BusyCores {
     static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** So much of its slack is kept for a rush. Where a wait for a core is usual, it would otherwise all be spent before one. */
-    private static final double RESERVE = 0.75;
+    private static final double RESERVE = 0.9;
 
     private final WakeUpDelays delays;
     private final RequestWaits waits;

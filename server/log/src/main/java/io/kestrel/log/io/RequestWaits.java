@@ -13,7 +13,7 @@ final class RequestWaits {
     /** So that one request cannot make a backlog. */
     private static final long MOST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private static final int LATEST_REQUESTS = 32;
+    private static final int LATEST_REQUESTS = 64;
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     // The usual wait soon forgets a slow start, and a rush hardly raises it.
@@ -22,9 +22,13 @@ final class RequestWaits {
 
     private static final int BACKLOG_FACTOR = 2;
 
+    /** A backlog lasts down to this share of the wait at which it begins, or the relief of the first rest would end it. */
+    private static final double ENDS_AT = 2.0 / 3;
+
     private double latestNanos;
     private double usualNanos = MOST_NANOS;
     private long notedNanos;
+    private boolean isBacklog;
 
     synchronized void note(long waitNanos, long nowNanos) {
         latestNanos += (Math.clamp(waitNanos, 0, MOST_NANOS) - latestNanos) / LATEST_REQUESTS;
@@ -32,11 +36,12 @@ final class RequestWaits {
                 / (latestNanos < usualNanos ? FALLS_OVER_NANOS : RISES_OVER_NANOS);
         // By ratios, since waits differ a hundredfold.
         usualNanos *= Math.pow(Math.max(1, latestNanos) / usualNanos, share);
+        double beginsAtNanos = Math.max((double) LEAST_NANOS, BACKLOG_FACTOR * usualNanos);
+        isBacklog = latestNanos > (isBacklog ? ENDS_AT : 1) * beginsAtNanos;
         notedNanos = nowNanos;
     }
 
     synchronized boolean isBacklog(long nowNanos) {
-        return nowNanos - notedNanos < STALE_NANOS
-                && latestNanos > Math.max((double) LEAST_NANOS, BACKLOG_FACTOR * usualNanos);
+        return isBacklog && nowNanos - notedNanos < STALE_NANOS;
     }
 }

@@ -83,6 +83,23 @@ class BusyCoresTest {
         assertThat(millisOfWorkIn(10_000, () -> 0.5)).as("if it lasts").isGreaterThan(2500);
     }
 
+    @Test
+    void aBacklogThatTheRestHasEasedIsSatOutToItsEnd() {
+        var random = new SplittableRandom(1);
+        usualDelayNanos = () -> random.nextInt(10) < 9 ? MS / 2 : 0;
+        requestWaitNanos = () -> 18 * MS;
+        millisOfWorkIn(30_000, () -> 1);
+
+        long crowdNanos = nowNanos;
+        requestWaitNanos = () -> nowNanos - crowdNanos < 200 * MS ? 60 * MS : 32 * MS;
+        millisOfWorkIn(100, () -> nowNanos < crowdNanos + 100 * MS ? 1 : 0);
+        assertThat(millisOfWorkIn(2400, () -> 1)).as("in the backlog").isLessThan(5);
+
+        requestWaitNanos = () -> 18 * MS;
+        millisOfWorkIn(300, () -> 1);
+        assertThat(cores.isRush()).as("after it").isFalse();
+    }
+
     private long delayNanos() {
         return nowNanos < busyUntilNanos ? busyDelayNanos : usualDelayNanos.getAsLong();
     }
