@@ -47,6 +47,9 @@ public final class Flusher {
 
     private static final int SWEEP_REST_FACTOR = 3;
 
+    /** A flush that begins so late catches up on several threads, or it would have too little slack for a rush. */
+    private static final double HURRY_FROM_MEMTABLES = 0.5;
+
     private final IndexStore database;
     private final MemtableList memory;
     private final MemtableWriter writer;
@@ -158,7 +161,8 @@ public final class Flusher {
             if (frozen == null || frozen.through() > log.through() || !log.has(frozen.head())) return false;
             FlushRateLimiter spread = paceFor(frozen.memtable());
             if (!ingestInDoubt || !reopen(frozen).equals(frozen.checkpoint())) {
-                List<String> written = writer.write(frozen, derived, random, memory.secondToFlush(), spread);
+                boolean hurry = newerMemtables() >= HURRY_FROM_MEMTABLES;
+                List<String> written = writer.write(frozen, derived, random, hurry, memory.secondToFlush(), spread);
                 ingestInDoubt = true;
                 ingestion.accept(written);
             }
@@ -173,11 +177,14 @@ public final class Flusher {
 
     private FlushRateLimiter paceFor(Memtable memtable) {
         return new FlushRateLimiter(
-                4L * memtable.terms.size() + 2L * memtable.keys.size(),
-                () -> stopping || settling
-                        ? Double.POSITIVE_INFINITY
-                        : memory.memtablesToFlush() - 1 + memory.activeFull(),
+                4L * memtable.terms.size() + 3L * memtable.keys.size(),
+                () -> stopping || settling ? Double.POSITIVE_INFINITY : newerMemtables(),
                 cores);
+    }
+
+    /** Than the one that is being flushed, with the share of the one that is being written. */
+    private double newerMemtables() {
+        return memory.memtablesToFlush() - 1 + memory.activeFull();
     }
 
     private void sweepIfDue() {

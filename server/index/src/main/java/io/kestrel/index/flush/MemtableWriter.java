@@ -73,19 +73,22 @@ public final class MemtableWriter implements AutoCloseable {
     /**
      * Returns the files' paths, once they have been read back. Every earlier memtable must have been ingested, since tails are read from the files.
      *
-     * @param waiting the memtable behind this one, if there is one. Then the flush is in a hurry.
+     * @param hurry whether the flush begins late
+     * @param waiting the memtable behind this one, if there is one
      * @throws RocksDBException if a file cannot be written. That says nothing against the index itself.
      */
     List<String> write(
             ImmutableMemtable frozen,
             List<DerivedStructure> derived,
             RandomGenerator random,
+            boolean hurry,
             @Nullable Memtable waiting,
             FlushRateLimiter pace)
             throws RocksDBException {
         Memtable memtable = frozen.memtable();
         database.discardNewFiles();
-        boolean sideBySide = waiting != null && helpers != null;
+        boolean sideBySide = hurry && helpers != null;
+        pace.sitOutARush(sideBySide);
         Executor executor = executor(sideBySide);
         try (var tasks = new FlushTasks<NewFiles>(executor)) {
             tasks.start(() -> {

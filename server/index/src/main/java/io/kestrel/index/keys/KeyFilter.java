@@ -153,7 +153,10 @@ public final class KeyFilter implements DerivedStructure {
         NameTable keys = frozen.memtable().keys;
         state.change(() -> {
             var adder = new KeyAdder(state.partitions, state.pendingJournal);
-            for (int key = 0; key < keys.size(); key++) adder.add(keys.bytes(), keys.start(key), keys.length(key));
+            for (int key = 0; key < keys.size(); key++) {
+                pace.step(1);
+                adder.add(keys.bytes(), keys.start(key), keys.length(key));
+            }
             adder.finish();
             builder.addPassed(keys);
             // Between the two checksums the flush has held these names against the log's digest.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.log.io.BusyCores;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 
 class FlushRateLimiterTest {
@@ -54,11 +55,63 @@ class FlushRateLimiterTest {
         assertThat(nowNanos - before).as("nothing but its work").isEqualTo(1023 * 1_000_000L);
     }
 
+    /** A flush needs 70% of a thread, and each nap queues for a core. A memtable fills in five seconds. */
     @Test
-    void helpersNeverRest() {
-        CompletableFuture.runAsync(() -> work(STEPS), task -> new Thread(task).start())
+    void onCoresThatAreAlwaysBusyItKeepsItsSlackForARush() {
+        lateNanos = 700_000;
+        while (nowNanos < 60_000_000_000L) cores.areBusyAfter(1_000_000);
+        long start = nowNanos;
+
+        for (int flush = 0; flush < 20; flush++) {
+            long frozenNanos = start + flush * 5_000_000_000L;
+            nowNanos = Math.max(nowNanos, frozenNanos);
+            DoubleSupplier newer = () -> (nowNanos - frozenNanos) / 5e9;
+            var spread = new FlushRateLimiter(3500 * 1024, newer, cores, () -> nowNanos, nanos -> nowNanos += nanos);
+            for (int millis = 0; millis < 3500; millis++) {
+                nowNanos += 1_000_000;
+                spread.step(1024);
+                assertThat(newer.getAsDouble() - 0.85 * millis / 3500)
+                        .as("memtables late in flush %d", flush)
+                        .isLessThan(0.2);
+            }
+        }
+    }
+
+    @Test
+    void helpersSitOutARushUntilCommitsComeNearToWaiting() {
+        beginARush();
+        nextMemtableFull = 1.2;
+        assertThat(nanosThatAHelperRests()).isGreaterThan(2_000_000_000L);
+
+        beginARush();
+        nextMemtableFull = 1.6;
+        assertThat(nanosThatAHelperRests()).isZero();
+    }
+
+    @Test
+    void aFlushBeginsAfterARushUnlessItIsLate() {
+        beginARush();
+        nextMemtableFull = 1.2;
+        long before = nowNanos;
+        pace.sitOutARush(false);
+        assertThat(nowNanos).isEqualTo(before);
+
+        pace.sitOutARush(true);
+        assertThat(nowNanos - before).isGreaterThan(2_000_000_000L);
+    }
+
+    private void beginARush() {
+        lateNanos = 0;
+        for (long end = nowNanos + 60_000_000_000L; nowNanos < end; ) cores.areBusyAfter(10_000_000);
+        lateNanos = 2_000_000;
+        while (!cores.isRush()) cores.areBusyAfter(1);
+    }
+
+    private long nanosThatAHelperRests() {
+        long before = nowNanos;
+        CompletableFuture.runAsync(() -> work(1024), task -> new Thread(task).start())
                 .join();
-        assertThat(rests).isZero();
+        return nowNanos - before - 1_000_000;
     }
 
     private void work(int steps) {
