@@ -45,8 +45,9 @@ final class TableFile implements Closeable {
     /** The rules make blocks that a small heap has no room for. */
     private static final int MOST_HEAP_BYTES = 64 << 10;
 
+    /** The native one leaves a copy of its library in the temporary folder at every kill. */
     private static final LZ4SafeDecompressor DECOMPRESSOR =
-            LZ4Factory.fastestInstance().safeDecompressor();
+            LZ4Factory.safeInstance().safeDecompressor();
 
     private final FileChannel file;
     private final long fileBytes;
