@@ -58,6 +58,29 @@ within seconds and rises within tens of them, so that a slow start is forgotten 
 With it, a rest may last three seconds, a flush may be a whole memtable late, and merges give way up to 68 files. The scrubber and the compression of segments rest too. The table above has the earlier limits.
 No debt can grow without bound: nothing rests for over half of the time, or beyond those limits. The gain for buyers is not measured here.
 
+## A flush that was always late
+
+On five machines the index still took a core in the crowd. [`Rush`](paths/background-work/Rush.java) is one voter's index, which is told of waits of 45 ms in place of 18 for 2.5 s in every 13.
+[`Trace`](paths/background-work/Trace.java) reads its threads' time. Both builds ran side by side on four cores, at a load average of about 200. Each row is one run with six or seven backlogs, without their first 100 ms.
+
+| Appends a second | The flush's cores in the calm, before and after | In the backlogs, before | After | All of the index in the worst backlog, before and after |
+|--:|--:|--:|--:|--:|
+| 24,000 | 0.20, 0.20 | 0.006 | 0.003 | 0.06, 0.04 |
+| 70,000 | 0.36, 0.36 | 0.012 | 0.005 | 0.04, 0.03 |
+| 140,000 | 0.43, 0.59 | **0.69** | **0.010** | **1.33, 0.06** |
+
+So resting worked until a flush needed most of what its thread could get. The work is put off, not saved: a flush's time for an append rose by up to 4%, and the most unflushed events stayed at 4.3 to 4.4 million.
+Merges of tables ran only at 24,000, where they fell from 0.14 cores to 0.01 in both builds. The changes were measured together. Each one's own gain is from a test on a simulated clock:
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| The nap that probes the cores queues for one, after each millisecond. That made a flush later until it had no slack, and only then did the naps stop. | Outside a rush, a flush that is 0.15 memtables late takes no naps. | A flush that needs 70% of a thread stays under 0.2 memtables late. It passed that in its first memtable. |
+| A late flush ran on helpers, which never rested. | All of its threads rest together, up to 1.5 memtables late. Commits wait at 3. Helpers now join at 0.5 memtables, not 1. The first sort waits for a rush to end, and the filter's keys rest too. | Over 2 s of rest, where there was none |
+| The signal flickered. In `history --aged --scale 0.06` it was never on for over 0.3 s. | It averages 64 samples, not 32, and ends at two thirds of the wait at which it begins. Nine tenths of the time for rests are kept for a rush. | Work in 2.4 s of an eased backlog fell from 847 ms to under 5. |
+| A slowed merge kept a thirty-second of a cap that may have been raised 32 times. | It keeps at most 1 MiB a second. | Up to 8 times fewer bytes |
+
+A sort that has begun, the reading of tails, the ingestion and a step of a sweep still do not rest. Nothing rests for over half of a lasting backlog. **The gain for buyers was not measured.**
+
 ## A lasting overload
 
 `onsale --scale 0.15 --rate 60000` with 96 MiB for the index, on five cores that carry about half of that, once, before the reserve for a rush. The backlog lasted for 110 s. The longest gap between

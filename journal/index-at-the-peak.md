@@ -28,9 +28,9 @@ An append has a key, eight postings and 1.5 tags that are new to its memtable. T
 | Change | Its own gain |
 |---|---|
 | [Ids packed as numbers](packed-counts.md#ids-as-numbers), and counts that take their filters' room | With `history --aged --scale 0.1`, appends that needed a witness fell from 8.6% to 0.3%, and a follower's reads from 0.19 to 0.08, of which 0.06 are the scrubber's. At full size, beside other changes, reads fell from 0.21 to 0.10 an append, and a follower's cold look-ups from 0.55 to 0.17 cores. |
-| [Later and more even merges](index-compaction.md#later-and-more-even) | In ten minutes, 6.5 to 3.9 µs an append, and merges wrote about half as much. **It is no gain in a run of 30 s:** at full size merges there rose from about 0.6 to 0.9 cores a voter, with native LZ4 and before the heads below. |
-| [Resting in a backlog](background-work.md#a-backlog) | Only a unit test has shown it here. |
-| Native LZ4 in the checks of tables | Unpacking was 21% of a merge's check, and is 4%. |
+| [Later and more even merges](index-compaction.md#later-and-more-even) | In ten minutes, 6.5 to 3.9 µs an append, and merges wrote about half as much. **It is no gain in a run of 30 s:** at full size merges there rose from about 0.6 to 0.9 cores a voter, with native LZ4 and before the heads below. With those, at `a3107363`, they took 0.66. |
+| [Resting in a backlog](background-work.md#a-backlog) | [Measured later:](background-work.md#a-flush-that-was-always-late) it held only for a flush with time to spare. |
+| Native LZ4 in the checks of tables | Unpacking was 21% of a merge's check, and was 4% with it. **It was [taken back](bugs/a-kill-left-a-copy-of-lz4.md).** |
 | The check of a merge orders its inputs by the first 16 bytes of their keys | The check took 1.59 times as long as the merge in RocksDB, and takes 1.34. Merges of summaries compare so too, which was not measured. |
 | A name is placed in a run by the first 16 bytes of its fences | 1,402 samples to 883, side by side, which is 4% of the look-ups |
 | Counts are packed without decoding their summaries | 16% of the packing, side by side |
