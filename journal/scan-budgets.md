@@ -9,7 +9,7 @@
 | **A share that follows the buyers' wait** | Chosen. The node already knows the usual wait of its appends, for pacing copies (`AppendWaits`). |
 
 `ScanShare` halves the share in each tenth of a second in which appends wait half as long again as usual, and raises it by a tenth otherwise. `ScanBudgets` makes one token's scans take turns at it. A page costs the time of its
-search and 16 ns a byte, which is a guess. Two scans of a token never wait. A client's timeout bounds its wait for each page, so a round of turns takes three seconds at most, whatever the share.
+search and 16 ns a byte, which is a guess. Two scans of a token never wait. A round of turns takes three seconds at most, whatever the share, and a scan that waits sends empty pages.
 
 One run each, on a busy machine, so only a direction: three voters on two cores, 600 buyers a second, and a tenant on a third core. Times are p50/p99 in ms.
 
