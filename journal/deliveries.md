@@ -48,10 +48,12 @@ some versions [crash beside RocksDB](native-crash.md). We kept the promise that 
 needs `Unsafe`; where that is forbidden, the client asks for no blocks. The timing program and the patch for zstd-jni are
 in [paths/block-decoders](paths/block-decoders).
 
-**Later: the application's own zstd-jni is borrowed** (`BorrowedZstd`), if it has a release that is safe beside RocksDB, and once a thread has unpacked 32 MiB. The client still
+**Later, [borrowing the application's own zstd-jni](paths/block-decoders/borrowed-zstd.patch) was tried**, if it has a release that is safe beside RocksDB, and once a thread has unpacked 32 MiB. The client still
 brings no native decoder, so nothing can clash. In `onsale --scale 0.1` on five busy cores, with the decoder switched every 134 ms, unpacking took 27% less time, which is 4% of the
 clients' loops. Blocks are small there. At full size it took 0.73 cores, so by this and the table 0.2 to 0.35 should be saved. That was not timed. **Only applications that have zstd-jni
 gain,** and the benchmark's load is one. Loading it stops one loop once, for about 50 ms.
+**It was taken out again.** The benchmark's load has that library, so the headline would have shown a gain that an application with
+only our client does not get. It also needed reflection, and a guess at which releases are safe.
 
 ## Lag
 

@@ -29,7 +29,7 @@ barriers is all that this could gain.
 |---|---|
 | A witness's question is copied four times, not up to eight | Not measured afterwards. The copies that are gone were about 3% of that profile, and should be under 1% at full size. |
 | Findings make no lists of their counts | Not measured afterwards. The lists were about 0.7%. |
-| [The client borrows zstd-jni](deliveries.md#the-clients-decoder) | 27% of the time for unpacking |
+| [The client borrows zstd-jni](deliveries.md#the-clients-decoder) | 27% of the time for unpacking. Taken out again, since the client alone would not gain. |
 
 Validating and encoding were left alone. Their loops are short, and much of their time is in a string's first touch.
 

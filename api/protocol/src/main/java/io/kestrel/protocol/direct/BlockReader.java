@@ -7,18 +7,13 @@ import io.airlift.compress.zstd.ZstdDecompressor;
 import io.kestrel.protocol.Wire;
 import java.io.IOException;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
-/** Unpacks an {@code EventBlock}. Its own decoder is pure Java. A thread that unpacks much goes over to a {@link BorrowedZstd}. */
+/** Unpacks an {@code EventBlock}. The decoder is pure Java, since a native one cannot be shaded: see journal/deliveries.md. */
 public final class BlockReader {
     /** Nearly all blocks fit. A larger one has a large event, and gets an array of its own. */
     private static final int BUFFER_BYTES = 64 << 10;
 
     private static final int MOST_PLAIN_BYTES = 16 << 20;
-
-    /** Loading native code takes as long as unpacking so many bytes. Most programs never read them. */
-    static final int BYTES_BEFORE_BORROWING = 32 << 20;
-
     private static final ThreadLocal<BlockReader> OF_THIS_THREAD = ThreadLocal.withInitial(BlockReader::new);
     private static final boolean IS_AVAILABLE = decodesASample();
 
@@ -28,15 +23,10 @@ public final class BlockReader {
                 throws IOException;
     }
 
-    private static final class Borrowed {
-        static final @Nullable BorrowedZstd ZSTD = BorrowedZstd.from(BlockReader.class.getClassLoader());
-    }
-
     private final ZstdDecompressor zstd = new ZstdDecompressor();
     private final byte[] buffer = new byte[BUFFER_BYTES];
-    private long unpackedBytes;
 
-    BlockReader() {}
+    private BlockReader() {}
 
     /** False on a JVM that forbids what the decoder needs. A client then asks for no blocks. */
     public static boolean isAvailable() {
@@ -105,15 +95,10 @@ public final class BlockReader {
         return content;
     }
 
-    byte[] decompress(byte[] frame, int offset, int length, int plainBytes) throws IOException {
+    private byte[] decompress(byte[] frame, int offset, int length, int plainBytes) throws IOException {
         byte[] plain = plainBytes <= buffer.length ? buffer : new byte[plainBytes];
-        BorrowedZstd borrowed = unpackedBytes < BYTES_BEFORE_BORROWING ? null : Borrowed.ZSTD;
-        unpackedBytes += plainBytes;
         try {
-            int foundBytes = borrowed == null
-                    ? zstd.decompress(frame, offset, length, plain, 0, plain.length)
-                    : borrowed.decompress(frame, offset, length, plain);
-            if (foundBytes == plainBytes) return plain;
+            if (zstd.decompress(frame, offset, length, plain, 0, plain.length) == plainBytes) return plain;
         } catch (RuntimeException malformed) {
             throw new IOException("a block cannot be decompressed", malformed);
         }
