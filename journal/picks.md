@@ -58,7 +58,7 @@ The last two changes were not timed apart. Neither was the cost to appends witho
 ## What is left
 
 - The first picks after a change of leader, of the pool or of a rule on it wait for the load. On a cold index that is a read for each tag that has events.
-- Any token that may pick can have pools loaded, also ones that do not exist. Sixteen load at once, in order of arrival, so a flood of names delays others' first picks.
+- Any token that may pick can have pools loaded, also ones that do not exist. Sixteen load at once, and tokens take turns.
 - A pool that rests on one index is loaded again every five seconds. The status does not count that among its unconfirmed appends.
 - An export has pools as sealed rows, not in words, and no call lists the pools.
 - While any pool is in use, the serial step probes a table once for each tag that commits. Once any pool has been set, a resend reads its whole batch, as it does in a log with follow-ups.

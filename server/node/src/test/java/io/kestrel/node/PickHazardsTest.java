@@ -6,22 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.log.batch.EntryFormat;
 import io.kestrel.model.Append;
+import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.NoneFits;
 import io.kestrel.model.AppendResult.Refused;
 import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
+import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Pick;
 import io.kestrel.model.Pool;
 import io.kestrel.model.PoolChange;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Rule;
 import io.kestrel.model.RuleChange;
+import io.kestrel.node.api.Caller;
+import io.kestrel.sequencer.pick.Chooser;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +96,58 @@ class PickHazardsTest {
         assertThat(second.join())
                 .isInstanceOfSatisfying(
                         Committed.class, sale -> assertThat(sale.picked()).hasSize(2));
+    }
+
+    @Test
+    void aTokenThatNamesThousandsOfPoolsLeavesRoomForAnothers() {
+        set(GIG);
+        // No pool can load meanwhile.
+        node.node.state().indexer().hold(true);
+        node.commit(Append.of(Event.of("Noted")));
+        var flooder = Caller.within(Caller.clientOf(-1, 1), ScriptedNode.PATIENCE);
+        List<CompletableFuture<List<AppendResult>>> flood = new ArrayList<>();
+        for (int pick = 0; pick <= Chooser.MOST_POOLS / PoolLimits.POOLS_PER_PICK; pick++) {
+            int first = pick * PoolLimits.POOLS_PER_PICK;
+            List<String> unknown = IntStream.range(first, first + PoolLimits.POOLS_PER_PICK)
+                    .mapToObj(Integer::toString)
+                    .toList();
+            flood.add(node.store()
+                    .append(
+                            Group.of(Append.of(Event.of("Held").forEachPicked()).picking(new Pick(unknown, 1))),
+                            flooder));
+        }
+        ScriptedNode.await(() -> flood.stream().anyMatch(CompletableFuture::isDone));
+        var sale = node.send(pick(1));
+        node.commit(Append.of(Event.of("Noted")));
+        node.node.state().indexer().hold(false);
+
+        assertThat(sale.join()).isInstanceOf(Committed.class);
+        assertThat(flood.stream().map(answers -> answers.join().getFirst()))
+                .hasOnlyElementsOfTypes(Declined.class, Refused.class)
+                .hasAtLeastOneElementOfType(Declined.class);
+    }
+
+    @Test
+    void aPickThatNamesATagOfItsPoolTakesItOnlyOnce() {
+        set(GIG);
+        Append withTheBest = Append.of(
+                        Event.of("Held", "seat:A1"), Event.of("Held").forEachPicked())
+                .picking(Pick.of(1, "gig"));
+
+        assertThat(node.commit(withTheBest).picked()).containsExactly("seat:A2");
+    }
+
+    /** The event for the picked tag has no amount, which no ordinary append under that limit may lack. */
+    @Test
+    void aPickDoesNotSlipPastALimitThatSumsThePickedTag() {
+        set(GIG);
+        Append priced = Append.of(
+                        Event.of("Priced", "seat:A1").withAmount("seat:A1", 11),
+                        Event.of("Held").forEachPicked())
+                .within(Limit.atMost(10, Query.tagged("seat:A1")).summing())
+                .picking(Pick.of(1, "gig"));
+
+        assertThat(node.send(priced).join()).isInstanceOf(Declined.class);
     }
 
     @Test

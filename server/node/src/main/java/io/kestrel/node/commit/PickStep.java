@@ -116,7 +116,8 @@ final class PickStep {
             waitInLine(request);
             return null;
         }
-        switch (state.pools.find(pick.pools(), workers.env().nanoTime())) {
+        switch (state.pools.find(
+                pick.pools(), request.caller.token(), workers.env().nanoTime())) {
             case PoolsInUse.Loading _ -> waitInLine(request);
             case PoolsInUse.Failed failed -> request.giveUp(failed.why());
             case PoolsInUse.Missing missing -> {

@@ -1,6 +1,7 @@
 package io.kestrel.node.pool;
 
 import io.kestrel.log.batch.ChainHead;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.RuleChange;
 import io.kestrel.model.UnavailableException;
 import io.kestrel.node.work.Unavailable;
@@ -8,6 +9,7 @@ import io.kestrel.sequencer.pick.Chooser;
 import io.kestrel.sequencer.pick.PoolState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PoolsInUse {
     private static final int MOST_LOADING = 16;
+
+    /** Beyond so many entries, those that are briefly idle go, and a token's names must prove to be pools before it adds more. */
+    private static final int CROWDED = Chooser.MOST_POOLS / 4 * 3;
+
+    private static final int MOST_UNPROVEN_IF_CROWDED = 2 * PoolLimits.POOLS_PER_PICK;
 
     /** While any pool is in use, every tag that commits is looked up among theirs. */
     private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -68,6 +75,9 @@ public final class PoolsInUse {
 
     private final class Entry {
         final String name;
+        /** Of the pick that named it first. */
+        final long token;
+
         final PoolMemory.Grant grant = loader.memory.new Grant();
         final List<RuleChange> changesWhileReading = new ArrayList<>(0);
         State state = State.QUEUED;
@@ -81,8 +91,9 @@ public final class PoolsInUse {
         OptionalLong endNanos = OptionalLong.empty();
         volatile boolean isDropped;
 
-        Entry(String name) {
+        Entry(String name, long token) {
             this.name = name;
+            this.token = token;
         }
     }
 
@@ -94,7 +105,12 @@ public final class PoolsInUse {
     /** The longest unused comes first. */
     private final SequencedMap<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-    private final Queue<Entry> queued = new ArrayDeque<>();
+    /** By token, in the order of their turns. */
+    private final SequencedMap<Long, Queue<Entry>> queued = new LinkedHashMap<>();
+
+    /** By token, its entries that have no pool, or none yet. Anyone who may append can make those up. */
+    private final Map<Long, Integer> unproven = new HashMap<>();
+
     private final Queue<Entry> adding = new ArrayDeque<>();
     /** Dropped, and still known to the chooser. */
     private final Queue<Entry> leaving = new ArrayDeque<>();
@@ -111,11 +127,11 @@ public final class PoolsInUse {
     }
 
     /** It begins to load those that are not in use. */
-    public Found find(List<String> names, long nowNanos) {
+    public Found find(List<String> names, long token, long nowNanos) {
         List<PoolState> pools = new ArrayList<>(names.size());
         Found obstacle = null;
         for (String name : names) {
-            if (!(entryOf(name, nowNanos) instanceof Entry entry)) return new Failed(Unavailable.overloaded());
+            if (!(entryOf(name, token, nowNanos) instanceof Entry entry)) return new Failed(Unavailable.overloaded());
             if (entry.state == State.FAILED) return new Failed(entry.failure);
             if (entry.state != State.READY) obstacle = new Loading();
             else if (entry.pool != null) pools.add(entry.pool);
@@ -125,17 +141,23 @@ public final class PoolsInUse {
     }
 
     /** Null if there is no room for another. */
-    private @Nullable Entry entryOf(String name, long nowNanos) {
+    private @Nullable Entry entryOf(String name, long token, long nowNanos) {
         Entry entry = entries.get(name);
         if (entry != null && entry.endNanos.isPresent() && nowNanos - entry.endNanos.getAsLong() > 0) drop(entry);
         if (entry == null || entry.isDropped) {
             if (entries.size() + leaving.size() >= Chooser.MOST_POOLS) return null;
-            entry = new Entry(name);
+            if (entries.size() > CROWDED && unproven.getOrDefault(token, 0) >= MOST_UNPROVEN_IF_CROWDED) return null;
+            entry = new Entry(name, token);
             entries.put(name, entry);
-            queued.add(entry);
+            addUnproven(token, 1);
+            queued.computeIfAbsent(token, _ -> new ArrayDeque<>()).add(entry);
         }
         entry.usedNanos = nowNanos;
         return entry;
+    }
+
+    private void addUnproven(long token, int more) {
+        if (unproven.merge(token, more, Integer::sum) == 0) unproven.remove(token);
     }
 
     public void onPoolChanged(String name) {
@@ -163,7 +185,10 @@ public final class PoolsInUse {
                 && (entry.isDropped || entry.pool == null || chooser.tryToAdd(entry.pool))) {
             if (!adding.remove().isDropped) count(entry, tip);
         }
-        while (loading < MOST_LOADING && queued.poll() instanceof Entry entry) {
+        while (loading < MOST_LOADING && !queued.isEmpty()) {
+            Map.Entry<Long, Queue<Entry>> turn = queued.pollFirstEntry();
+            Entry entry = turn.getValue().remove();
+            if (!turn.getValue().isEmpty()) queued.putLast(turn.getKey(), turn.getValue());
             if (!entry.isDropped) read(entry, tip);
         }
     }
@@ -180,6 +205,7 @@ public final class PoolsInUse {
             }
             entry.changesWhileReading.clear();
             entry.pool = pool;
+            if (pool != null) addUnproven(entry.token, -1);
             entry.state = State.ADDING;
             adding.add(entry);
         });
@@ -234,7 +260,7 @@ public final class PoolsInUse {
         for (Entry entry : leaving) excessBytes -= entry.grant.bytes();
         while (entries.firstEntry() instanceof Map.Entry<String, Entry> first) {
             Entry oldest = first.getValue();
-            boolean isShort = excessBytes > 0 || entries.size() > Chooser.MOST_POOLS / 4 * 3;
+            boolean isShort = excessBytes > 0 || entries.size() > CROWDED;
             boolean isAwaited = isLoading(oldest) || oldest.state == State.QUEUED;
             if (isAwaited || nowNanos - oldest.usedNanos < (isShort ? BRIEFLY_IDLE_NANOS : IDLE_NANOS)) return;
             excessBytes -= oldest.grant.bytes();
@@ -247,6 +273,7 @@ public final class PoolsInUse {
         entries.remove(entry.name);
         settle(entry, State.FAILED);
         if (entry.pool == null) {
+            addUnproven(entry.token, -1);
             entry.grant.release();
         } else {
             entry.pool.drop();
