@@ -14,12 +14,18 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Committed;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.NoneFits;
+import io.kestrel.model.AppendResult.StaleReceipt;
 import io.kestrel.model.AppendResult.UnusablePool;
+import io.kestrel.model.ConsumerDefinition;
+import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Event;
 import io.kestrel.model.FollowUp;
 import io.kestrel.model.Pick;
 import io.kestrel.model.Pool;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.Position;
+import io.kestrel.model.Query;
+import io.kestrel.model.Receipt;
 import io.kestrel.model.Rule;
 import io.kestrel.model.UnavailableException;
 import java.io.IOException;
@@ -116,6 +122,36 @@ class PicksTest extends RealProcessTest {
     }
 
     @Test
+    void aPickAcknowledgesItsMessageOnlyIfItCommits() {
+        start(1);
+        KestrelClient client = client();
+        client.admin().setRule(ONE_A_SEAT);
+        client.admin().setPool(hall("gig", 1, 3, "seat:"));
+        client.consumers()
+                .put(ConsumerDefinition.of("wishes", Query.ofTypes("Wished")).ackWithin(Duration.ofHours(1)));
+        committed(client.append(Append.of(Event.of("Wished"))));
+        List<ConsumerMessage> messages = new ArrayList<>();
+        await("the wish", () -> messages.addAll(client.consumers().receive("wishes", 1, Duration.ofSeconds(1))));
+        Receipt receipt = messages.getFirst().receipt();
+
+        assertThat(client.append(hold("fan:ada", 4, "gig").acknowledging(receipt)))
+                .isInstanceOfSatisfying(
+                        Declined.class, no -> assertThat(no.reason()).isInstanceOf(UnusablePool.class));
+        Append granted = hold("fan:ada", 2, "gig").acknowledging(receipt);
+        for (int copy = 0; copy < 2; copy++)
+            assertThat(committed(client.append(granted)).picked()).containsExactly("seat:0-0", "seat:0-1");
+
+        // A stale receipt takes no seat, and leaves the key open, whether or not anything fits.
+        for (int count : List.of(2, 1))
+            assertThat(client.append(hold("fan:bo", count, "gig").withKey("bo").acknowledging(receipt)))
+                    .isInstanceOfSatisfying(
+                            Declined.class, no -> assertThat(no.reason()).isEqualTo(new StaleReceipt("wishes")));
+        assertThat(committed(client.append(hold("fan:bo", 1, "gig").withKey("bo")))
+                        .picked())
+                .containsExactly("seat:0-2");
+    }
+
+    @Test
     void theLargestPoolServesTheLargestPick() {
         start(3);
         KestrelClient client = client();
@@ -130,6 +166,11 @@ class PicksTest extends RealProcessTest {
         assertThat(committed(client.append(most)).picked()).isEqualTo(first.picked());
         assertThat(committed(client.append(hold("fan:bo", 101, "stadium"))).picked())
                 .isEqualTo(largest.rows().get(1).subList(0, 101));
+
+        // As for a floor with no neighbours.
+        Pool mostRows = hall("stadium", PoolLimits.TAGS, 1, "seat:");
+        client.admin().setPool(mostRows);
+        assertThat(client.admin().pool("stadium")).contains(mostRows);
 
         Pool small = hall("stadium", 1, 2, "seat:");
         client.admin().setPool(small);

@@ -7,6 +7,8 @@ import io.kestrel.model.Clause;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
 import io.kestrel.model.Rule;
@@ -74,7 +76,9 @@ final class Bodies {
                         "key",
                         append.key(),
                         "wantsMissed",
-                        append.wantsMissed());
+                        append.wantsMissed(),
+                        "pick",
+                        append.extras().pick() instanceof Pick pick ? pick : "");
             case Event event ->
                 object(
                         "type",
@@ -86,7 +90,11 @@ final class Bodies {
                         "id",
                         ToWire.uuid(event.id()),
                         "metadata",
-                        event.metadata());
+                        event.metadata(),
+                        "perPicked",
+                        event.perPicked());
+            case Pick pick -> object("pools", pick.pools(), "count", pick.count());
+            case Pool pool -> object("rule", pool.rule(), "rows", pool.rows());
             case Clause clause -> Map.of("query", plain(clause.query()), "tolerate", clause.tolerate());
             case Limit limit -> object("taken", limit.taken(), "atMost", limit.atMost());
             case Read read ->

@@ -12,6 +12,8 @@ import io.kestrel.model.Consistency;
 import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Pool;
+import io.kestrel.model.PoolChange;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -19,6 +21,7 @@ import io.kestrel.model.RuleChange;
 import io.kestrel.model.Selection;
 import io.kestrel.protocol.AdminWire;
 import io.kestrel.protocol.BalanceWire;
+import io.kestrel.protocol.PoolWire;
 import io.kestrel.protocol.RuleWire;
 import io.kestrel.protocol.ToWire;
 import io.kestrel.protocol.Wire;
@@ -46,6 +49,7 @@ final class Requests {
     Requests(boolean everyShape) {
         long most = everyShape ? Long.MAX_VALUE : 1;
         first(most, Shapes.appends(), (shape, append) -> append(shape, Kept.WAITING, append));
+        first(most, Shapes.picks(), (shape, pick) -> nativeAppend(shape, Kept.WAITING, pick));
         first(most, Shapes.groups(), (shape, group) -> group(shape, Kept.WAITING, group));
         first(most, Shapes.reads(), (shape, read) -> read(shape, Kept.WAITING, read));
         first(most, Shapes.queries(), (shape, query) -> stream(shape, Kept.WAITING, query));
@@ -53,11 +57,11 @@ final class Requests {
             String shape = "unread events: " + type;
             read(shape, Kept.UNREAD, Read.of(Selection.events(Query.ofTypes(type))));
             stream(shape, Kept.UNREAD, Query.ofTypes(type));
-            Append missing = Shapes.missing(type);
-            exchange(shape, Kept.UNREAD, Wire.Request.newBuilder().setAppend(ToWire.append(missing)));
-            grpc(STORE + "Append", shape, Kept.UNREAD, ToWire.append(missing));
-            http("POST", "/v1/append", shape, Kept.UNREAD, Bodies.json(missing));
+            nativeAppend(shape, Kept.UNREAD, Shapes.missing(type));
         }
+        nativeAppend("unread picked tags", Kept.UNREAD, Shapes.widestPick());
+        Shapes.pools().stream().limit(most).forEach(this::pool);
+        http("DELETE", "/v1/pools/none", "", Kept.WAITING, "");
         group("unread closed keys", Kept.UNREAD, Shapes.closedKeys());
         keys();
         rules();
@@ -68,10 +72,14 @@ final class Requests {
         shapes.entrySet().stream().limit(most).forEach(shape -> add.accept(shape.getKey(), shape.getValue()));
     }
 
-    private void append(String shape, Kept kept, Append append) {
+    private void nativeAppend(String shape, Kept kept, Append append) {
         exchange(shape, kept, Wire.Request.newBuilder().setAppend(ToWire.append(append)));
         grpc(STORE + "Append", shape, kept, ToWire.append(append));
         http("POST", "/v1/append", shape, kept, Bodies.json(append));
+    }
+
+    private void append(String shape, Kept kept, Append append) {
+        nativeAppend(shape, kept, append);
         http("POST", "/v1/explain", shape, kept, Bodies.json(append));
         if (append.condition().clauses().size() > 1 || !append.limits().isEmpty()) return;
         grpc(UMADB + "Append", shape, kept, Bodies.uma(append));
@@ -161,6 +169,20 @@ final class Requests {
         http("GET", "/v1/declined-follow-ups", "", Kept.WAITING, "");
         for (String step : List.of("retry", "dismiss"))
             http("POST", "/v1/declined-follow-ups/" + step, "", Kept.WAITING, "{\"position\":1}");
+    }
+
+    private void pool(Pool pool) {
+        String name = pool.name();
+        grpc(ADMIN + "ChangePool", name, Kept.WAITING, PoolWire.toWire(PoolChange.set(pool)));
+        http("PUT", "/v1/pools/" + name, "", Kept.WAITING, Bodies.json(pool));
+        for (Kept kept : List.of(Kept.WAITING, Kept.UNREAD)) {
+            grpc(
+                    ADMIN + "GetPool",
+                    name,
+                    kept,
+                    Wire.GetPoolRequest.newBuilder().setName(name).build());
+            http("GET", "/v1/pools/" + name, "", kept, "");
+        }
     }
 
     private void operations() {

@@ -9,6 +9,10 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Limit;
 import io.kestrel.model.Limits;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
+import io.kestrel.model.PoolChange;
+import io.kestrel.model.PoolLimits;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
 import io.kestrel.model.Read;
@@ -41,6 +45,8 @@ final class Shapes {
     private static final Event LEAST = Event.of("A");
     private static final String RULED = "Ruled";
     private static final int CLOSED_KEYS = 600;
+    private static final String SEAT = "\u0101" + ESCAPED.repeat(Limits.NAME_BYTES - 8);
+    private static final int WIDE_PICK = 1000;
 
     static final String LONGEST_KEY = "k".repeat(Limits.NAME_BYTES);
     static final Rule WIDEST_RULE =
@@ -88,6 +94,33 @@ final class Shapes {
                 .forEach((name, query) ->
                         shapes.put("a clause of " + name, Append.of(LEAST).onlyIf(Clause.noneEver(query))));
         return shapes;
+    }
+
+    static Map<String, Append> picks() {
+        Map<String, Append> shapes = new LinkedHashMap<>();
+        Append least = Append.of(LEAST.forEachPicked());
+        shapes.put("a pick", least.picking(Pick.of(1, "p")));
+        shapes.put("a pick of most pools", least.picking(new Pick(names(PoolLimits.POOLS_PER_PICK, 0, ""), 1)));
+        shapes.put(
+                "a pick of most types",
+                Append.of(list(5000, i -> Event.of(name(i, "")).forEachPicked()))
+                        .picking(Pick.of(1, "p")));
+        return shapes;
+    }
+
+    /** The node has each, under its name as the key. */
+    static List<Pool> pools() {
+        return List.of(
+                new Pool("wide-tags", "seats", List.of(names(WIDE_PICK, 0, SEAT))),
+                new Pool("most-tags", "seats", List.of(names(PoolLimits.TAGS, 0, ""))),
+                new Pool("most-rows", "seats", list(PoolLimits.TAGS, i -> List.of(name(i, "")))));
+    }
+
+    /** It has committed, so it is answered with all its tags. */
+    static Append widestPick() {
+        return Append.of(Event.of("Seated").forEachPicked())
+                .picking(Pick.of(WIDE_PICK, "wide-tags"))
+                .withKey("picked");
     }
 
     static Map<String, Group> groups() {
@@ -175,6 +208,12 @@ final class Shapes {
         }
         admin.changeRule(RuleChange.set(Rule.onPrefix("prefix", "#", 10, RULED)), caller)
                 .join();
+        admin.changeRule(RuleChange.set(Rule.onPrefix("seats", SEAT, 1, "Seated")), caller)
+                .join();
+        for (Pool pool : pools())
+            admin.changePool(new PoolChange(pool.name(), pool, pool.name()), caller)
+                    .join();
+        require(AppendResult.Committed.class, store, widestPick(), caller);
         for (int i = 0; i < 100; i++)
             admin.changeRule(
                             RuleChange.set(new Rule("wide" + i, WIDE + i, false, WIDEST_RULE.taken(), List.of(), 1)),

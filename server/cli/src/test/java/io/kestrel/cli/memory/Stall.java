@@ -8,6 +8,7 @@ import io.kestrel.model.Event;
 import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.PoolChange;
 import io.kestrel.model.Position;
 import io.kestrel.model.Read;
 import io.kestrel.node.api.Caller;
@@ -116,6 +117,8 @@ final class Stall implements InstantSource {
         return switch (argument) {
             case Consistency _ -> NEVER;
             case Read read -> new Read(read.selections(), NEVER);
+            // As it was set before, so it writes nothing.
+            case PoolChange change -> new PoolChange(change.name(), change.pool(), change.name());
             case FlatGroup group -> behindTheStall(group);
             default -> argument;
         };

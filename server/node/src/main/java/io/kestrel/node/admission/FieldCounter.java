@@ -6,6 +6,8 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
 import io.kestrel.model.InvalidRequestException;
 import io.kestrel.model.Limits;
+import io.kestrel.model.PoolLimits;
+import io.kestrel.protocol.AdminWire;
 import java.io.IOException;
 
 /** Two bytes of protobuf can encode an object of a hundred, so a request is counted before anything is built from it. */
@@ -22,17 +24,22 @@ public final class FieldCounter {
     /** Outside a map, an entry of metadata stays a message of its own. */
     private static final int LISTED_ENTRY_BYTES = 64;
 
+    /** A pool's row is a message, a list in that, and a list in the model. */
+    private static final int ROW_BYTES = 96;
+
     private final byte[] bytes;
     private final int offset;
     private final boolean strict;
+    private final int mostMessages;
     private long moreBytes;
     private int messages;
     private int fields;
 
-    private FieldCounter(byte[] bytes, int offset, boolean strict) {
+    private FieldCounter(byte[] bytes, int offset, boolean strict, int mostMessages) {
         this.bytes = bytes;
         this.offset = offset;
         this.strict = strict;
+        this.mostMessages = mostMessages;
     }
 
     /**
@@ -42,7 +49,9 @@ public final class FieldCounter {
      */
     public static long heldBytes(Descriptor type, byte[] bytes, int offset, int length, boolean strict)
             throws IOException {
-        var counter = new FieldCounter(bytes, offset, strict);
+        // Each tag of a pool may have a row of its own.
+        int mostMessages = type.equals(AdminWire.PoolChange.getDescriptor()) ? PoolLimits.TAGS + 1 : MOST_MESSAGES;
+        var counter = new FieldCounter(bytes, offset, strict, mostMessages);
         CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
         in.pushLimit(length);
         counter.count(type, in, false);
@@ -59,7 +68,7 @@ public final class FieldCounter {
             boolean nested = field.getType() == FieldDescriptor.Type.MESSAGE;
             boolean isEntry = nested && isEntry(field);
             // An entry counts as one field, with its name and its value.
-            if ((!inEntry && ++fields > MOST_FIELDS) || (nested && !isEntry && ++messages > MOST_MESSAGES)) {
+            if ((!inEntry && ++fields > MOST_FIELDS) || (nested && !isEntry && ++messages > mostMessages)) {
                 throw InvalidRequestException.tooLarge(
                         field.getName(), "has more entries than a request may hold; split it");
             }
@@ -95,6 +104,7 @@ public final class FieldCounter {
             case "append", "members" -> RequestSize.MEMBER_BYTES;
             case "events" -> RequestSize.EVENT_BYTES;
             case "metadata", "amounts" -> nested.isMapField() ? RequestSize.ENTRY_BYTES : LISTED_ENTRY_BYTES;
+            case "rows" -> ROW_BYTES;
             default -> 0;
         };
     }

@@ -1,6 +1,7 @@
 package io.kestrel.node.admission;
 
 import io.kestrel.sequencer.flat.FlatGroup;
+import io.kestrel.sequencer.flat.FlatPick;
 
 /**
  * What some parts of a request hold beyond {@link Charge#ofRequest}, which knows only of bytes and fields. {@code
@@ -17,6 +18,9 @@ public final class RequestSize {
     /** A clause has a count of its own, and is decoded if the summaries of tags cannot answer it. */
     private static final int QUERY_FIELD_BYTES = 48;
 
+    /** A pick's pools and types are decoded, into a list and a map. */
+    private static final int PICK_NAME_BYTES = 96;
+
     /** One letter beyond Latin-1 doubles a whole string, and the buffer that it is encoded into may grow too. */
     private static final int WIDE_COPIES = 2;
 
@@ -29,7 +33,8 @@ public final class RequestSize {
         return Charge.ofRequest(group.length(), group.fields())
                 + (long) MEMBER_BYTES * group.members()
                 + (long) EVENT_BYTES * group.eventCount()
-                + (long) QUERY_FIELD_BYTES * group.queryFields();
+                + (long) QUERY_FIELD_BYTES * group.queryFields()
+                + (group.pick() instanceof FlatPick pick ? (long) PICK_NAME_BYTES * pick.names() : 0);
     }
 
     public static boolean isWide(byte utf8) {

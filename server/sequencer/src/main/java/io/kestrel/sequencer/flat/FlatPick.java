@@ -57,6 +57,11 @@ public final class FlatPick {
         return want.pick.pools();
     }
 
+    /** How many pools and types its {@link #want} holds. */
+    public int names() {
+        return pools().size() + want.types.size();
+    }
+
     /** A {@link NameHash}. Picks that begin with the same pool are rivals. */
     public int hashOfFirstPool() {
         return NameHash.of(pools().getFirst());

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class PoolLayout {
     private static final int CELL_BYTES = 28;
 
     private static final int RULE_BYTES = 128;
+    private static final int TYPE_BYTES = 48;
     private static final int CELLS_A_GRANT = 1024;
 
     final String name;
@@ -53,6 +56,7 @@ public final class PoolLayout {
     private final int[] firstCells;
     private final BitSet coveredByOwnRule = new BitSet();
     private final Map<String, Integer> ruleNumbers = new HashMap<>();
+    private final Set<String> countedTypes = new HashSet<>();
     private final String commonPrefix;
     private int[] ruleOfCell = {};
     private int cells;
@@ -132,7 +136,11 @@ public final class PoolLayout {
     private void addCell(Rule rule, RuleSet inForce, MemoryGrant grant) {
         Integer number = ruleNumbers.get(rule.name());
         if (number == null) {
-            grant.take(RULE_BYTES + inForce.bytesToKeep(rule));
+            int typesBefore = countedTypes.size();
+            countedTypes.addAll(rule.taken());
+            countedTypes.addAll(rule.returned());
+            grant.take(
+                    RULE_BYTES + inForce.bytesToKeep(rule) + (long) TYPE_BYTES * (countedTypes.size() - typesBefore));
             number = rules.size();
             rules.add(rule);
             ruleNumbers.put(rule.name(), number);
@@ -187,6 +195,16 @@ public final class PoolLayout {
                 || ruleNumbers.containsKey(change.name())
                 || (change.rule() instanceof Rule rule
                         && (rule.tag().startsWith(commonPrefix) || rule.covers(commonPrefix)));
+    }
+
+    /** Of a pick's events by type, those that a rule on the pool's tags counts. No others decide what is free. */
+    Map<String, Integer> counted(Map<String, Integer> types) {
+        if (countedTypes.containsAll(types.keySet())) return types;
+        Map<String, Integer> counted = new HashMap<>(2);
+        types.forEach((type, events) -> {
+            if (countedTypes.contains(type)) counted.put(type, events);
+        });
+        return counted;
     }
 
     boolean isGap(int place) {

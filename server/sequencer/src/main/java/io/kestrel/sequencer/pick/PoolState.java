@@ -120,13 +120,15 @@ public final class PoolState {
     /** Null if it has yet to be made, which takes a pass over the pool. */
     @Nullable
     View view(Map<String, Integer> types) {
-        return views.get(types);
+        return views.get(layout.counted(types));
     }
 
     View makeView(Map<String, Integer> types) {
         if (views.size() == MOST_VIEWS) views.pollFirstEntry();
-        var view = new View(types);
-        views.put(types, view);
+        // The view outlives the pick, whose other types nobody would be charged for.
+        Map<String, Integer> counted = layout.counted(types);
+        var view = new View(counted);
+        views.put(counted, view);
         return view;
     }
 
