@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.local.ClusterOptions;
 import io.kestrel.cli.local.LocalNode;
+import io.kestrel.client.Balances;
 import io.kestrel.client.KestrelClient;
 import io.kestrel.client.decision.Outcome;
 import io.kestrel.model.Append;
@@ -11,6 +12,7 @@ import io.kestrel.model.AppendResult;
 import io.kestrel.model.AppendResult.Conflict;
 import io.kestrel.model.AppendResult.Declined;
 import io.kestrel.model.AppendResult.Invalid;
+import io.kestrel.model.BalanceQuery;
 import io.kestrel.model.Clause;
 import io.kestrel.model.Condition;
 import io.kestrel.model.Data;
@@ -19,8 +21,11 @@ import io.kestrel.model.FollowUp;
 import io.kestrel.model.Group;
 import io.kestrel.model.Keys;
 import io.kestrel.model.Limit;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Position;
 import io.kestrel.model.Query;
+import io.kestrel.model.TagBalance;
 import io.kestrel.tickets.Audit;
 import io.kestrel.tickets.AuditReport;
 import io.kestrel.tickets.Booking;
@@ -188,6 +193,37 @@ class ModellingGuideTest extends RealProcessTest {
             assertThat(client.append(late)).isInstanceOf(Conflict.class);
         assertThat(client.append(hold.refund())).isInstanceOf(Declined.class);
         audit(client, 1, 1);
+    }
+
+    @Test
+    void theBestAvailableSeatsAreHeldPaidForAndOnTheMap() {
+        KestrelClient client = startWithTheRules(1);
+        sendTwice(client, hold("bo", "A1").take(LONG));
+        Duration holdTime = LONG;
+        Consumer<Append> checkout = payment -> sendTwice(client, payment);
+        List<String> map = new ArrayList<>();
+
+        client.admin()
+                .setPool(new Pool("gig", "one-a-seat", List.of(List.of("seat:gig/A1", "seat:gig/A2", "seat:gig/A3"))));
+
+        String id = Keys.next();
+        Event held = Event.of("SeatHeld", "hold:" + id, "fan:ada").forEachPicked();
+        Event released = Event.of("SeatReleased", "hold:" + id, "fan:ada").forEachPicked();
+        Query ended = Query.of(new Query.Item(List.of("SeatPaid", "SeatReleased"), List.of("hold:" + id)));
+        Append bestTwo = Append.of(held)
+                .picking(Pick.of(2, "gig"))
+                .followedBy(FollowUp.after(holdTime, released).unless(ended))
+                .withKey("hold/" + id);
+        if (client.append(bestTwo) instanceof AppendResult.Committed done)
+            checkout.accept(new Hold(id, done.picked(), List.of("fan:ada")).pay());
+
+        try (Balances taken = client.balances(BalanceQuery.of("one-a-seat", "seat:gig/"))) {
+            for (TagBalance seat : taken) map.add(seat.tag());
+        }
+
+        assertThat(map).containsExactly("seat:gig/A1", "seat:gig/A2", "seat:gig/A3");
+        assertThat(committed(client.append(bestTwo)).picked()).containsExactly("seat:gig/A2", "seat:gig/A3");
+        audit(client, 1, 2);
     }
 
     @Test

@@ -20,6 +20,8 @@ import io.kestrel.model.ConsumerDefinition;
 import io.kestrel.model.ConsumerMessage;
 import io.kestrel.model.Event;
 import io.kestrel.model.Member;
+import io.kestrel.model.Pick;
+import io.kestrel.model.Pool;
 import io.kestrel.model.Query;
 import io.kestrel.model.StoredEvent;
 import io.kestrel.node.LogFiller;
@@ -58,6 +60,9 @@ class PromoteTest extends PromotionFixture {
         committed(old.append(sale("A2", "bo")));
         old.abandon("order-3");
         committed(old.append(Append.of(Event.of("Loaded", "card:9").withAmount("card:9", 50))));
+        old.admin().setPool(new Pool("gig", "one-a-seat", List.of(List.of("seat:A2", "seat:P1", "seat:P2"))));
+        Append best = Append.of(Event.of("SeatSold").forEachPicked()).picking(Pick.of(1, "gig"));
+        committed(old.append(best));
         fill(8_000);
         kestrel("append", "SeatHeld", "--tag", "hold:1", "--follow-up", "SeatReleased", "--follow-up-after", "20")
                 .succeeded();
@@ -85,6 +90,8 @@ class PromoteTest extends PromotionFixture {
                     .isInstanceOf(AppendResult.Declined.class);
         assertThat(nextMessage(buyer).events().getFirst().tagValue("seat:")).isEqualTo("A2");
         assertThat(buyer.sum(Query.tagged("card:9"))).isEqualTo(50);
+        assertThat(committed(buyer.append(best)).picked()).containsExactly("seat:P1");
+        assertThat(committed(buyer.append(best.withKey("order-4"))).picked()).containsExactly("seat:P2");
         await("the follow-up", () -> buyer.count(Query.ofTypes("SeatReleased")) == 1);
         logOfEveryNode();
 

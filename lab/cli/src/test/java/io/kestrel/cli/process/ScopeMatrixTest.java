@@ -108,7 +108,9 @@ class ScopeMatrixTest extends SecureProcessTest {
             kestrel.v1.Store/Exchange | open | requests:{lookUp:{key:'declined'}}
             kestrel.v1.Store/Exchange | open | requests:{abandon:{key:'declined'}}
             kestrel.v1.Store/Exchange | open | requests:{append:{events:{type:'MailSent'},key:'declined'}}
+            kestrel.v1.Store/Exchange | scoped | requests:{append:{events:[{type:'$APPENDED',perPicked:true}],pick:{pools:['payments'],count:1},key:'NEW_KEY'}}
             kestrel.v1.Store/Append | scoped | APPEND
+            kestrel.v1.Store/Append | scoped | events:[{type:'MailSent',perPicked:true}],followUp:{events:[{type:'$APPENDED',perPicked:true}],afterMillis:1},pick:{pools:['payments'],count:1}
             kestrel.v1.Store/Append | open | events:{type:'MailSent'},key:'over-limit'
             kestrel.v1.Store/Abandon | scoped | key:'$KEY'
             kestrel.v1.Store/Abandon | open | key:'over-limit'
@@ -172,6 +174,7 @@ class ScopeMatrixTest extends SecureProcessTest {
             grpc.health.v1.Health/Watch | open |
             grpc.reflection.v1.ServerReflection/ServerReflectionInfo | open | listServices:''
             POST /v1/append | scoped | {APPEND}
+            POST /v1/append | scoped | {events:[{type:'$APPENDED',perPicked:true}],pick:{pools:['payments'],count:1}}
             POST /v1/append | open | {events:[{type:'MailSent'}],key:'declined'}
             POST /v1/group | scoped | {members:[{events:[{type:'MailSent'}]},{APPEND}]}
             POST /v1/group | scoped | {shared:[{query:QUERY}],members:[{events:[{type:'MailSent'}]}]}
