@@ -90,7 +90,7 @@ class TokensTest extends SecureProcessTest {
             ManagedChannel channel = channel(secrets().secret(grant));
             for (String method : methods) {
                 boolean forAdmins =
-                        (method.contains("Admin/") && !method.matches(".*/(Status|Top|ListDeclinedFollowUps)"))
+                        (method.contains("Admin/") && !method.matches(".*/(Status|Top|ListDeclinedFollowUps|GetPool)"))
                                 || method.matches(".*Consumers/(Put|Delete|Replay|Discard)");
                 boolean forbidden = forAdmins
                         || (method.matches(".*/(Append|Abandon|Receive|Confirm|Ack|Nack)") && grant == Grant.READ);
@@ -123,7 +123,8 @@ class TokensTest extends SecureProcessTest {
                 .collect(Collectors.toCollection(ArrayList::new));
         routes.addAll(List.of(
                 "GET /dcb/read", "POST /dcb/append", "GET /v1/rules/a", "PUT /v1/rules/a", "DELETE /v1/rules/a"));
-        Stream.of("GET", "PUT", "DELETE").forEach(method -> routes.add(method + " /v1/consumers/a"));
+        for (String method : List.of("GET", "PUT", "DELETE"))
+            routes.addAll(List.of(method + " /v1/consumers/a", method + " /v1/pools/a"));
         Stream.of("receive", "confirm", "ack", "nack", "replay", "discard")
                 .forEach(verb -> routes.add("POST /v1/consumers/a/" + verb));
         routes.add("GET /v1/consumers/a/parked");
