@@ -79,7 +79,8 @@ Merges of tables ran only at 24,000, where they fell from 0.14 cores to 0.01 in 
 | The signal flickered. In `history --aged --scale 0.06` it was never on for over 0.3 s. | It averages 64 samples, not 32, and ends at two thirds of the wait at which it begins. Nine tenths of the time for rests are kept for a rush. | Work in 2.4 s of an eased backlog fell from 847 ms to under 5. |
 | A slowed merge kept a thirty-second of a cap that may have been raised 32 times. | It keeps at most 1 MiB a second. | Up to 8 times fewer bytes |
 
-A sort that has begun, the reading of tails, the ingestion and a step of a sweep still do not rest. Nothing rests for over half of a lasting backlog. **The gain for buyers was not measured.**
+A sort that has begun, the reading of tails, the ingestion and a step of a sweep still do not rest. Nothing rests for over half of a lasting backlog.
+Offered 180,000 a second, which those cores did not carry, and told of a backlog from 30 s on, 16.2 million appends took 110 s before and 104 s after. One call to add a batch took over 0.5 s in each: 553 and 513 ms. **The gain for buyers was not measured.**
 
 ## A lasting overload
 
