@@ -18,6 +18,8 @@ It covers the changes of [the index at the peak](index-at-the-peak.md). It found
 | The files of a flush as one run | Only read. Such a run is neighbours that do not overlap, so their order within it changes no answer. |
 | Rests of three seconds | The index's tests at a load average of 150 to 200 had no time-out, and a lasting backlog made progress. |
 
+After the mends, `history --aged --scale 0.06` with 96 MiB for the index passed its audit, and answered every call, also through the kill of its leader.
+
 ## Why merges rose
 
 At full size they rose from 0.6 to 0.9 cores a voter. Their cap is on bytes, and a byte costs more among more inputs. After the check of a merge began to compare heads, they took 0.66.
