@@ -47,6 +47,7 @@ decides nothing, and is true only of the builds that it names.
 | [client-and-gateway](client-and-gateway.md) | What a call costs in the client and the gateway, and where a crowd waits | Holds |
 | [separate-machines-on-sale](separate-machines-on-sale.md) | The on-sale on five voters in three zones | Record of runs |
 | [picks](picks.md) | Pools and picks: the chooser, and what "none fits" rests on | Holds |
+| [garbage](garbage.md) | What an append allocates, and a cheaper refusal that gained nothing | Record of runs |
 
 ## Reads
 
@@ -228,6 +229,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-reads-and-audits](check-of-reads-and-audits.md) | An independent check of balances, reads by time and the audit in parts | Record of runs |
 | [check-in-the-middle](check-in-the-middle.md) | The promises, checked under faults on the rebuilt path | Record of runs |
 | [check-of-late-fixes](check-of-late-fixes.md) | An independent reading of a spare's way back, and of the last changes to the path | Record of runs |
+| [check-of-slow-voters-and-recovery](check-of-slow-voters-and-recovery.md) | An independent check of slow voters, scan budgets, restores and disputed indexes | Record of runs |
 
 ## Experiments and paths not taken
 

@@ -42,6 +42,9 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A segment's roll hid the planted acknowledgement before a sync](bugs/planted-sync-at-a-roll.md)
 - [A restart audited an index that had just passed an audit](bugs/needless-audit-after-an-unreadable-table.md)
 - [Two answers sent an operator the wrong way](bugs/FIX23-misleading-refusals.md)
+- [A slow voter failed its health check for good](bugs/slow-voter-fails-its-health-check-for-good.md)
+- [Scans lost their place in line](bugs/scans-lose-their-place-in-line.md)
+- [An interrupted restore was refused](bugs/interrupted-restore-is-refused.md)
 
 ## From `d09e3105` to `e82adefd`
 

@@ -105,7 +105,7 @@ function waitsCell(waits, slowness) {
   const parts = ["processor", "disk", "link"].map(part => element(slowness?.part === part ? "b" : "span",
     slowness?.part === part ? { class: "warn", title: `slow ${part}` } : { title: part },
     waits[part] ? (waits[part].worstMicros / 1000).toFixed(1) : "–"));
-  return element("td", { class: "number" }, parts[0], " · ", parts[1], " · ", parts[2]);
+  return element("td", { class: "number waits" }, parts[0], " · ", parts[1], " · ", parts[2]);
 }
 
 function silentRow(member, state, role = "silent") {
