@@ -230,6 +230,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-in-the-middle](check-in-the-middle.md) | The promises, checked under faults on the rebuilt path | Record of runs |
 | [check-of-late-fixes](check-of-late-fixes.md) | An independent reading of a spare's way back, and of the last changes to the path | Record of runs |
 | [check-of-slow-voters-and-recovery](check-of-slow-voters-and-recovery.md) | An independent check of slow voters, scan budgets, restores and disputed indexes | Record of runs |
+| [check-of-the-index-at-the-peak](check-of-the-index-at-the-peak.md) | An independent check of the index at the peak | Record of runs |
 
 ## Experiments and paths not taken
 

@@ -45,6 +45,11 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A slow voter failed its health check for good](bugs/slow-voter-fails-its-health-check-for-good.md)
 - [Scans lost their place in line](bugs/scans-lose-their-place-in-line.md)
 - [An interrupted restore was refused](bugs/interrupted-restore-is-refused.md)
+- [A kill left a copy of LZ4's library](bugs/a-kill-left-a-copy-of-lz4.md)
+- [The fault run's forgeries had no salt](bugs/forgery-without-a-salt.md)
+- [Made-up names of pools shut other tokens out](bugs/made-up-pools-shut-others-out.md)
+- [Picks hold memory that nobody is charged for](bugs/picks-hold-uncharged-memory.md)
+- [A pool of many rows is Invalid](bugs/pool-of-many-rows-is-invalid.md)
 
 ## From `d09e3105` to `e82adefd`
 
