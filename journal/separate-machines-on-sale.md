@@ -124,6 +124,10 @@ Latencies are p99s in ms, and ∞ means that over 1% of a group had no answer. "
 - From 4,000 servers a front's gateway took 1.1 to 1.3 cores, against 0.7 to 0.9. The cluster fell behind in the warm-up.
 - [`9cd4ae2e`](five-voters-in-three-zones.md) had 203 to 716 ms. It trusted one index and synced once, and ran on other machines.
 
+**`onsale --rate 250000`,** seed 1794302658, committed **153,791** a second, and 202,000 in its best second. 3,526,866 calls got no answer, and the leader took
+**38 µs** an append. That is no better than `2903aa6a` on the first cluster. The leader had 6.7 cores busy and 0.2 stolen, and its serial step was running or
+waiting 97% of the time. One front was seconds behind with its reads, and had lost nearly all its clients.
+
 **`failover --faults zone --times 3`,** seed 385526117, paused for 802, **1,062** and 751 ms. It had **71 slow seconds,** and 167,981 calls got no
 answer. In the first two outages the hosts took 3 to 5 cores from the three survivors, all of which every commit needs. They committed as few as 105,328
 a second. Clients then also brought the leader up to half of the appends. The third outage left four voters, and its backlog drained in about 4 s.
