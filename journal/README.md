@@ -231,6 +231,8 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-late-fixes](check-of-late-fixes.md) | An independent reading of a spare's way back, and of the last changes to the path | Record of runs |
 | [check-of-slow-voters-and-recovery](check-of-slow-voters-and-recovery.md) | An independent check of slow voters, scan budgets, restores and disputed indexes | Record of runs |
 | [check-of-the-index-at-the-peak](check-of-the-index-at-the-peak.md) | An independent check of the index at the peak | Record of runs |
+| [check-of-picks](check-of-picks.md) | An independent attempt to sell a picked seat twice | Record of runs |
+| [check-of-the-path](check-of-the-path.md) | An independent check of the append path, the client and the gateway | Record of runs |
 
 ## Experiments and paths not taken
 
