@@ -1,8 +1,8 @@
 # Where the time goes
 
 The main job at full size is `history --aged`: 120,000 appends a second on the model of 30 billion events, and a hot show.
-`e82adefd` collapses under it, for want of disk reads. On a quiet host `517f8bf2` carries it, but **its worst group
-waits 611 ms,** which is 12 times the target and about 90 times the limit. The cores are now what it lacks.
+`e82adefd` collapses under it, for want of disk reads. On a quiet host `d94fff9e` carries it, and **its worst group
+waits 74 to 122 ms.** That misses the target of 50, and is 11 to 17 times the limit. The cores are what it lacks.
 
 Three voters and the load shared a virtual machine that ran nothing else: 32 AMD EPYC virtual cores, 128 GiB, one virtual
 disk with ext4, Linux 6.18 and JDK 25. Its host had other tenants. So a "machine" below is a process. Each comparison had a
@@ -13,7 +13,7 @@ fresh virtual machine, on which its two builds took turns.
 
 [`watch.py`](paths/where-the-time-goes/watch.py) reads the nodes' metrics and `/proc` each second, looks three times a
 second for threads that sleep on the disk, and samples kernel stacks for 4 s. The property leaves out the run on an empty
-log, so `slowdown` was not measured.
+log, and with it `slowdown`. Two runs of `d94fff9e` had it: 2.0 and 1.1.
 
 ## The limit
 
@@ -28,6 +28,47 @@ Nothing would be full, even with the crowd's 10,000 sales on top. So **the limit
 and 7 ms for the slowest 1%:** the floor, two round trips and a read.
 
 ## The table
+
+This is `d94fff9e`, in three runs on a quiet host. The stages and threads are those of the middle one.
+
+| A purchase, ms | Typical | Slowest 1% |
+|---|--:|--:|
+| **The limit** | 4.5 | 7 |
+| Bystanders; the p99 leaves out the first 5 s, in which it was 40 to 48 | 18 to 19 | 52 to 63 |
+| The crowd's sales | 40 to 81 | **74 to 122** |
+| The crowd's refusals | 31 to 35 | 65 to 90 |
+| Other fans' holds during the crowd | 27 to 29 | 68 to 102 |
+
+| Stage, p50 / p99 in ms | The calm seconds before the crowd | The 4 s around it |
+|---|--:|--:|
+| Front: a decision's read | 0.4 / 7.4 | 0.5 / 13 |
+| Front: `gateway` | 0.3 / 3.7 | 0.4 / 5.0 |
+| Front: `resolve`, with its queue | 1.7 / 6.7 | 1.9 / 8.3 |
+| Front: `bundle` | 0.06 / 1.0 | 0.06 / 1.2 |
+| Front: `upstream`, which spans the leader's | 8.3 / 26 | 9.2 / **50** |
+| Leader: `resolve`, now with its wait for the pool | 0.9 / 6.0 | 1.0 / 11 |
+| Leader: `queue` | 0.4 / 4.7 | 0.5 / **34** |
+| Leader: `batch` | 1.1 / 7.5 | 1.3 / 9.4 |
+| Leader: `replicate` | 4.5 / 13 | 4.8 / 16 |
+| Within it, a sync of the log | 1.5 / 5.4 | 1.5 / 5.2 |
+
+| Threads at a time | On a core | Waiting for one | Asleep on the disk | The largest |
+|---|--:|--:|--:|---|
+| Leader | 5.9 | 4.2 | 0.6 | The index's background work 1.6; checks 1.5; `ForkJoinPool` 0.4; the serial step 0.4 |
+| Each follower | 6.4 | 4.0 | 0.6 | Gateway 2.0; the index's background work 1.7; checks 0.7; cold look-ups 0.2 |
+| Clients and the load | 6.2 | 3.3 | Not sampled | Event loops 5.5; the benchmark's sweeps of the page cache 0.6 |
+
+- **The crowd no longer leaves a backlog of seconds.** The index's background work falls from about 5.3 cores to 3 in its
+  second, and is back at 5 to 6 within two.
+- **The leader's `queue` is what differs between the runs.** Its p99 in the rush was 46, 34 and 9 ms, where the worst group
+  had 122, 104 and 74.
+- **Bystanders alone miss the target.** The calm stages' medians add up to 11 ms of their 18. We take the rest to be the
+  clients' and gateways' ticks and waits for a core, which no stage measures.
+- **The cost fell little:** from 25.5 cores to 24.9. Merges grew from 0.65 of a core on each voter to 0.8.
+- **A busy host still breaks it.** `a3107363` left 22,631 calls unanswered after the leader's kill, and in a short trial fell
+  behind for good. `d94fff9e` met no busy host.
+
+## The table of `517f8bf2`
 
 This is `517f8bf2`, in the one of its two runs that had a quiet host. **In the other the host kept the cores waiting for
 517 s. The cluster then committed 111,325 a second, and about two million calls had no answer.** It has no cores to spare.
@@ -79,10 +120,10 @@ Time on a core is divided by the kernel stacks of a quiet run of `72ff72b5`, sin
 - **The disk is no longer the cause.** It made 25,000 reads a second at 0.18 ms, a third of what it can, and a sync took no longer
   in the rush.
 - **The machine is full at about 83%.** Threads waited for a core nearly as long as they ran, while 5 to 7 cores were idle in
-  every second. Even overloads left 3 idle. We suspect that the kernel stops searching for an idle core at such a load, and did not test it.
+  every second. Even overloads left 3 idle. We suspected that the kernel stops searching for an idle core at such a load. See [the trials](#short-trials).
   On an empty log the machine is 72% busy, a follower's threads wait a quarter as long, and the worst group has 42 to 79 ms.
 
-### What stands in the way
+### What stood in the way
 
 The aged log takes 25.5 cores, and an empty one 22. The difference is in merges, cold look-ups, checks and the sweeps, and
 with it the stages take 2 to 4 times as long at the median. So the next steps are less work, not new coordination:
@@ -113,9 +154,9 @@ these steer, and are no results. Each is one run. A second's p99 is the highest 
   of every 4, with half a core, and a crowd often meets that.
 - **Nor are the nodes' compilers.** A node deoptimised 6 to 17 times in the crowd's 2 s. The clients did 34 to 58 times, and
   their optimising compiler then took 0.2 to 1.2 cores.
-- **Threads wait beside idle cores because of where the kernel puts them.** In a backlog 35 threads waited, while 5 cores
+- **Threads seem to wait beside idle cores because of where the kernel puts them.** In a backlog 35 threads waited, while 5 cores
   were idle in every third of a second. The idle time was spread over all cores, at 3 to 31% each, so none is held
-  back. Pinning took a quarter off the calm waits for a core, and halved `replicate`. This kernel has a setting of its own,
+  back. Pinning took a sixth off the calm waits for a core, and halved `replicate`. This kernel has a setting of its own,
   `sched_vcpu_pack=15`, whose name suggests that it packs threads onto fewer cores. We left it alone, so that is a guess.
 
 ### Cores by thread
@@ -156,7 +197,8 @@ waited for the host; above about 100 the machine was starved, and its tails say 
 
 ### `history --aged`
 
-Both builds of a comparison were driven by the later one's load and client. "No answer" includes the leader's kill.
+In comparisons 1 to 4 the later build's load and client drove both. In 5 each had its own, and its own model.
+"No answer" includes the leader's kill.
 
 | Comparison | Build | Seed | Commits a second | No answer | Worst | Cold | New leader | Reads an append | Host |
 |---|---|---|--:|--:|--:|--:|--:|--:|--:|
@@ -179,6 +221,12 @@ Both builds of a comparison were driven by the later one's load and client. "No 
 | | `517f8bf2` | 1675285306 | 121,205 | 0 | 611 | 62 | 911 | 0.21 | 3 |
 | Alone | `694dc8c4` | 1965622629 | 121,225 | 0 | 157 | 59 | 169 | 0.10 | 10 |
 | Alone | `a3107363` | 1639477770 | 121,019 | 22,631 | 135 | 109 | 24,887 | 0.08 | 351 |
+| 5 | `e82adefd` | 824332011 | 72,572 | 1,172,118 | ∞ | ∞ | ∞ | 1.3 | 31 |
+| | `d94fff9e` | 1469528732 | 121,316 | 0 | 122 | 48 | 124 | 0.10 | 4 |
+| | `e82adefd` | 1196395992 | 75,330 | 886,080 | ∞ | 10,748 | ∞ | 1.3 | 4 |
+| | `d94fff9e` | 864129681 | 121,325 | 0 | 104 | 40 | 161 | 0.10 | 2 |
+| | `e82adefd` | 1278443732 | 87,477 | 936,211 | ∞ | 4,719 | ∞ | 1.2 | 4 |
+| | `d94fff9e` | 938331829 | 121,418 | 0 | 74 | 46 | 143 | 0.10 | 14 |
 
 1. `aabd62ac` is the build before the work on speed. Both builds filled the disk with about 100,000 reads a second. A
    sync of the log waited behind them, 7 ms at the median. Fronts gave their look-ups up after 250 ms and the leader read
@@ -232,7 +280,31 @@ which spares the leader, or the host's. At 500,000, 33 calls had neither an answ
 | All answered, s | 0.31 | 0.35 | 0.40 | 0.39 |
 | Bystanders' slowdown | 12.1 | 5.7 | 5.6 | 5.8 |
 
+### Other scenarios, one run each
+
+| `bench` | Build | Seed | Result | Host |
+|---|---|---|---|--:|
+| `storm` | `694dc8c4` | 1187017910 | All answered in 0.41 s; slowdown 6.3. The load took 13.9 cores. | 0 |
+| | `e3abe65d` | 807287324 | 0.36 s; 5.3 | 0 |
+| `storm --rules` | `a3107363` | 1100475812 | 0.47 s; 13. `71d7ab40` had 0.20 s. | 2 |
+| | `d94fff9e` | 2099721412 | 0.26 s; 10, after `8f657aa3` and `82c11043` | 1 |
+| `storm --pick` | `a3107363` | 1703299695 | 0.69 s; 8.1. 20,000 seats went in 5,667 sales. | 6 |
+| | `d94fff9e` | 542530456 | 0.62 s; 8.3 | 1 |
+| `failover --times 3` | `694dc8c4` | 1650789505 | Pauses: `kill` 72, 43, 58 ms; `pause` 655, 633, 635; `planned` 35, 28, 35. Slow seconds 1, 2 and 0. All answered. | 5 |
+| `failover --times 1`, slow voters | `a3107363` | 215624205 | The p99 when calm, and from 5 s on: `leader_cpu` 31, 46; `leader_freezes` 21, 27; `front_cpu` 15, 39; `leader_link` 168, **5,636;** `front_link` 176, **1,606.** All answered. | 630 |
+| `onsale --rate 250000 --seconds 30` | `694dc8c4` | 1263474532 | 186,268 a second; 727,369 unanswered. The load took 10.3 cores. | 33 |
+| `onsale --rules --seconds 30` | `e3abe65d` | 20665695 | Worst 32; bystanders' p50 10 and p99 19; subscribers 38; floor 3.0; 154 µs an append | 1 |
+| `spread --rate 300000` | `e3abe65d` | 636570541 | 283,558 a second; p50 93, p99 1,897; 93 µs an append | 1 |
+| `catchup` | `e3abe65d` | 1540043531 | 868,729 events a second; slowdown 2.0; longest pause 14 ms | 2 |
+
+**`onsale --rules` and `spread` are worse than on `7aa19acb`,** which had a worst p99 of 17 ms, and 291,000 a second at 283 ms.
+They did not alternate with it, and we did not look for the cause.
+
+`onsale --seconds 600` on `e3abe65d` **has no figures:** the time allowed ended during its audit. Its load had run to the end.
+The first p99 of the progress line, read every 15 s, was 10 to 73 ms and mostly 15 to 30. No node called another slow.
+
 ## Not run
 
-Separate machines, `failover`, `spread`, `catchup`, `--rules`, ten minutes of `onsale`, and `0ab8097`. Crowds and overloads
-of `e82adefd` were recorded only with the newer client. Only bundles and the larger batches were timed alone.
+`interfaces`, `0ab8097`, the `partition` fault, and more than 30 s on the aged log, so no run shows the merges' long-run
+cost there. Plain `onsale` and `--rate 500000` last ran on `517f8bf2` and `cf3f37c8`. Crowds and overloads of `e82adefd`
+were recorded only with the newer client. Only bundles and the larger batches were timed alone.
