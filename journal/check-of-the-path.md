@@ -23,6 +23,24 @@ and 56 s to be ready, and the run ended there, before format 6. Its backup and i
 
 Recovery was so slow that few faults were drawn: 13 and 14 kinds. Neither run had a failed sync, torn writes or a fault of a front.
 
+## The same seeds with more cores
+
+To learn whether the cores were the cause, both seeds ran again on `8279a56ab`, side by side on 11 and 17 cores. The test suite's last
+two minutes overlapped with their start. This does not undo the failures above.
+
+| Run | Seed | Result |
+|---|---|---|
+| 3 voters | 590101 | No promise was broken. None of 1,068,145 answers was late. |
+| 5 voters, `--secure` | 590102 | None of 1,381,508 answers was late. **Failed** `CONSUMERS_SKIP_NOTHING`: 90 s after the last fault, its two consumers stood at 467,821 and 452,680 of 491,070. |
+
+The record shows that they were behind, and not stuck. Each got 5,000 to 15,000 messages in every 15 s up to the limit, at three or four
+messages a call, and their oldest positions rose steadily. The check of each delivery found no message skipped or out of order. So long
+chains on a few order keys, at one round trip a link, are the likely cause. **Whether the longer ticks or the slow voters among the faults
+made that worse is not known.** The first run needed about as long to settle. Neither run had a failed sync.
+
+In the second run, a voter whose processor was stopped for 342 ms at a time was named by another leader after 14.4 s, where promise 15
+says five. That was not traced. The fault run allows a minute, so it does not check that promise's time.
+
 ## What was read
 
 | Part | Finding |
