@@ -238,6 +238,7 @@ decides nothing, and is true only of the builds that it names.
 
 Nothing here is part of the build. [paths/](paths) has more than these, which the entries above describe.
 
+- [erasure](paths/erasure/README.md): erasing data in place, which is built but not yet safe to offer
 - [follow-ups](paths/follow-ups) and [scopes](paths/scopes): the probes and losing designs of those two entries
 - [spikes](paths/spikes/README.md): the throwaway programs that chose the design
 - [rejoin-extended](paths/rejoin-extended/README.md): a model of the rejoin rules
