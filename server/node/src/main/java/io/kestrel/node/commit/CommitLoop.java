@@ -103,7 +103,7 @@ final class CommitLoop implements AutoCloseable {
     private long dueNanos;
     private long eventlessDueNanos;
     private long draftMillis = NOT_FIXED;
-    private boolean isTurnOfPicks;
+    private boolean arePicksNext;
     /** Weak, since a follower has no use for its sequencer. */
     private WeakReference<@Nullable Epoch> sequenced = new WeakReference<>(null);
 
@@ -262,7 +262,7 @@ final class CommitLoop implements AutoCloseable {
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && takeNext(sequencer) instanceof PendingAppend pending) {
             bytes += pending.weightBytes;
-            if (pending.isAnswered() || (!pending.isPickInTurn && order.holds(pending))) continue;
+            if (pending.isAnswered() || (!pending.hasPassedOrderGate && order.holds(pending))) continue;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
             if (!(pending.state() instanceof AppendState.Agreed agreed && sequencer.canAdmit(agreed.findings()))) {
                 epoch.rules = sequencer.rules();
@@ -411,11 +411,11 @@ final class CommitLoop implements AutoCloseable {
         eventlessDueNanos = env.nanoTime() + MILLISECOND_NANOS;
     }
 
-    /** Picks that have waited take turns with new appends. */
+    /** Picks that have waited alternate with new appends. */
     private @Nullable PendingAppend takeNext(Sequencer sequencer) {
         if (!picks.haveOneToServe()) return takeUntilDue(sequencer);
-        isTurnOfPicks = !isTurnOfPicks || inbox.isEmpty();
-        return isTurnOfPicks ? picks.nextToServe() : takeUntilDue(sequencer);
+        arePicksNext = !arePicksNext || inbox.isEmpty();
+        return arePicksNext ? picks.nextToServe() : takeUntilDue(sequencer);
     }
 
     private @Nullable PendingAppend takeUntilDue(Sequencer sequencer) {

@@ -64,7 +64,7 @@ final class PendingAppend implements Deadlines.Watched {
     final @Nullable PickAttempt attempt;
 
     /** For the commit loop: whether it is a pick whose predecessors have been judged. */
-    boolean isPickInTurn;
+    boolean hasPassedOrderGate;
 
     final int weightBytes;
 
@@ -189,7 +189,7 @@ final class PendingAppend implements Deadlines.Watched {
 
     /** For a pick that has reached the serial step, and must wait. It gives up the room that its attempts will need. */
     void stepAside() {
-        isPickInTurn = true;
+        hasPassedOrderGate = true;
         leavePipeline();
     }
 

@@ -260,7 +260,7 @@ final class Resolver {
         return !(answer instanceof Refused || answer instanceof Unknown);
     }
 
-    /** So under overload the queue forms in the pool, where clients take turns. */
+    /** So under overload the queue forms in the pool, which serves clients in rotation. */
     private void awaitRoom(PendingAppend pending) {
         for (long napNanos = SHORTEST_NAP_NANOS;
                 commitLoop.isFullForLoners() && !pending.isAnswered();

@@ -29,9 +29,9 @@ public final class PoolLoader {
 
     private static final Duration PATIENCE_A_TAG = Duration.ofNanos(500_000);
 
-    /** @param isConfirmed false if no other voter had an index to ask */
+    /** @param isAgreed false if no other voter had an index to ask */
     @SuppressWarnings("ArrayRecordComponent")
-    record Counted(long[] balances, boolean isConfirmed) {}
+    record Counted(long[] balances, boolean isAgreed) {}
 
     final Workers workers;
     final PoolMemory memory;

@@ -23,11 +23,11 @@ record PoolSurvey(IndexedLog indexed, Workers workers) {
     /** The digest of a pool that does not exist. */
     static final long NO_POOL = 0;
 
-    /** All surveys count as one client of the pool of threads, and take short turns there. */
+    /** All surveys count as one client of the pool of threads, and work there in short slices. */
     private static final long CLIENT = 0x706f6f6cL;
 
-    private static final int PLACES_A_TURN = 2048;
-    private static final int TURNS_AT_ONCE = 3;
+    private static final int PLACES_A_SLICE = 2048;
+    private static final int SLICES_AT_ONCE = 3;
 
     /** As the pool and the rules are once the index has reached this head, or later. Empty if there is no such pool. */
     CompletableFuture<Optional<PoolLayout>> read(String name, ChainHead head, MemoryGrant grant) {
@@ -48,9 +48,10 @@ record PoolSurvey(IndexedLog indexed, Workers workers) {
         Caller caller = newCaller();
         return reach(head, caller).thenCompose(view -> {
             var count = new Count(pool, head.position(), caller, isWanted);
-            var turns = new CompletableFuture<?>[Math.min(TURNS_AT_ONCE, Math.ceilDiv(pool.places(), PLACES_A_TURN))];
-            Arrays.setAll(turns, _ -> count.goOn());
-            return CompletableFuture.allOf(turns).thenApply(_ -> count.balances);
+            var slices =
+                    new CompletableFuture<?>[Math.min(SLICES_AT_ONCE, Math.ceilDiv(pool.places(), PLACES_A_SLICE))];
+            Arrays.setAll(slices, _ -> count.goOn());
+            return CompletableFuture.allOf(slices).thenApply(_ -> count.balances);
         });
     }
 
@@ -71,7 +72,7 @@ record PoolSurvey(IndexedLog indexed, Workers workers) {
         }
 
         CompletableFuture<Void> goOn() {
-            int from = next.getAndAdd(PLACES_A_TURN);
+            int from = next.getAndAdd(PLACES_A_SLICE);
             if (from >= pool.places()) return CompletableFuture.allOf();
             if (!isWanted.getAsBoolean()) return CompletableFuture.failedFuture(PoolRows.changed());
             return workers.reads().submit(caller, () -> countFrom(from), true).thenCompose(_ -> goOn());
@@ -80,7 +81,7 @@ record PoolSurvey(IndexedLog indexed, Workers workers) {
         private boolean countFrom(int from) {
             IndexView view = indexed.view();
             var log = IndexHistory.asOf(view, position, view.end().closedKeys());
-            pool.count(log, from, Math.min(pool.places(), from + PLACES_A_TURN), balances);
+            pool.count(log, from, Math.min(pool.places(), from + PLACES_A_SLICE), balances);
             return true;
         }
     }

@@ -46,10 +46,10 @@ public final class PoolsInUse {
 
     /** While any pool is in use, every tag that commits is looked up among theirs. */
     private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
-    /** Where room is short. Those who have waited for a pool have had their turn by then. */
+    /** Where room is short. Those who have waited for a pool have been served by then. */
     private static final long BRIEFLY_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** What rests on one index is soon put to a second again. */
-    private static final long UNCONFIRMED_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long ON_ONE_INDEX_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -105,7 +105,7 @@ public final class PoolsInUse {
     /** The longest unused comes first. */
     private final SequencedMap<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-    /** By token, in the order of their turns. */
+    /** By token. They are served in rotation. */
     private final SequencedMap<Long, Queue<Entry>> queued = new LinkedHashMap<>();
 
     /** By token, its entries that have no pool, or none yet. Anyone who may append can make those up. */
@@ -186,9 +186,9 @@ public final class PoolsInUse {
             if (!adding.remove().isDropped) count(entry, tip);
         }
         while (loading < MOST_LOADING && !queued.isEmpty()) {
-            Map.Entry<Long, Queue<Entry>> turn = queued.pollFirstEntry();
-            Entry entry = turn.getValue().remove();
-            if (!turn.getValue().isEmpty()) queued.putLast(turn.getKey(), turn.getValue());
+            Map.Entry<Long, Queue<Entry>> next = queued.pollFirstEntry();
+            Entry entry = next.getValue().remove();
+            if (!next.getValue().isEmpty()) queued.putLast(next.getKey(), next.getValue());
             if (!entry.isDropped) read(entry, tip);
         }
     }
@@ -219,7 +219,7 @@ public final class PoolsInUse {
         afterwards(entry, loader.count(entry.name, pool == null ? null : pool.layout(), tip, isCurrent), counted -> {
             if (pool != null) pool.addEarlier(counted.balances());
             settle(entry, State.READY);
-            if (!counted.isConfirmed()) entry.endNanos = OptionalLong.of(entry.usedNanos + UNCONFIRMED_NANOS);
+            if (!counted.isAgreed()) entry.endNanos = OptionalLong.of(entry.usedNanos + ON_ONE_INDEX_NANOS);
         });
     }
 
