@@ -34,6 +34,7 @@ final class PickAttempt {
     private static final List<AppendResult> LOST = List.of(new Refused("a rival was first", Duration.ZERO));
 
     final PendingAppend request;
+    final String key;
     final Choice choice;
 
     private final FlatPick pick;
@@ -41,8 +42,9 @@ final class PickAttempt {
     private long chargedBytes;
     private volatile boolean isLost;
 
-    PickAttempt(PendingAppend request, Choice choice) {
+    PickAttempt(PendingAppend request, String key, Choice choice) {
         this.request = request;
+        this.key = key;
         this.choice = choice;
         this.pick = Objects.requireNonNull(request.group.pick());
     }

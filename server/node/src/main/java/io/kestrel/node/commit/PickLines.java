@@ -51,13 +51,13 @@ final class PickLines {
         served = null;
     }
 
-    /** For one whose attempt has lost. It came before all that wait. */
+    /** For one whose attempt has lost, or that has waited for its first copy's. It goes before all that wait. */
     void serveNext(PendingAppend pick) {
         lineOf(pick).addFirst(pick);
         awake.add(wantOf(pick));
     }
 
-    /** The lines take turns. */
+    /** The lines are served in rotation. */
     @Nullable
     PendingAppend next() {
         served = null;

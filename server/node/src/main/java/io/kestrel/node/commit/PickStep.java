@@ -45,7 +45,7 @@ final class PickStep {
     /** Whether something has happened that a pick may be waiting for. */
     private boolean hasNews;
 
-    private record OfEpoch(Epoch epoch, Chooser chooser, PoolsInUse pools, PoolHeaders headers) {}
+    private record OfEpoch(Epoch epoch, Chooser chooser, PoolsInUse pools, PoolHeaders headers, PickCopies copies) {}
 
     /** @param signal asks for a round */
     PickStep(PoolLoader loader, Workers workers, Consumer<PendingAppend> front, Runnable signal) {
@@ -92,26 +92,37 @@ final class PickStep {
     /** Whether the sequencer is to judge it now. If not, it has been seen to. It has a pick, or is an attempt at one. */
     boolean letsThrough(PendingAppend pending, Findings findings, Epoch epoch, Sequencer sequencer) {
         OfEpoch state = stateOf(epoch, sequencer);
-        if (pending.attempt instanceof PickAttempt attempt) return stillFits(pending, attempt, state.chooser);
+        if (pending.attempt instanceof PickAttempt attempt) return stillFits(pending, attempt, state);
         if (sequencer.needsNoChoice(findings)) return true;
         if (!(chooseOrDecline(pending, state) instanceof Reason reason)) return false;
         sequencer.declinePickFor(reason);
         return true;
     }
 
-    private boolean stillFits(PendingAppend append, PickAttempt attempt, Chooser chooser) {
+    private boolean stillFits(PendingAppend append, PickAttempt attempt, OfEpoch state) {
         // Nothing is chosen between this and its verdict.
-        attempt.choice.release();
-        hasNews = true;
-        if (chooser.stillFits(attempt.request.group, attempt.choice)) return true;
+        release(attempt, state);
+        if (state.chooser.stillFits(attempt.request.group, attempt.choice)) return true;
         attempt.lose(append);
         lines.serveNext(attempt.request);
         return false;
     }
 
+    private void release(PickAttempt attempt, OfEpoch state) {
+        if (attempt.choice.isReleased()) return;
+        attempt.choice.release();
+        state.copies.onReleased(attempt.key, lines::serveNext);
+        hasNews = true;
+    }
+
     /** Null unless it is to be declined. */
     private @Nullable Reason chooseOrDecline(PendingAppend request, OfEpoch state) {
         FlatPick pick = Objects.requireNonNull(request.group.pick());
+        String key = request.key();
+        if (state.copies.isUnderWay(key)) {
+            waitIn(state.copies::add, request);
+            return null;
+        }
         if (lines.haveEarlierThan(request)) {
             waitInLine(request);
             return null;
@@ -124,13 +135,13 @@ final class PickStep {
                 return new UnusablePool(missing.name(), UnusablePool.Problem.UNKNOWN_POOL);
             }
             case PoolsInUse.Ready ready -> {
-                return actOn(state.chooser.choose(request.group, ready.pools()), request);
+                return actOn(state.chooser.choose(request.group, ready.pools()), request, key, state);
             }
         }
         return null;
     }
 
-    private @Nullable Reason actOn(Chooser.Outcome outcome, PendingAppend request) {
+    private @Nullable Reason actOn(Chooser.Outcome outcome, PendingAppend request, String key, OfEpoch state) {
         switch (outcome) {
             case Chooser.Declined declined -> {
                 return declined.reason();
@@ -141,8 +152,10 @@ final class PickStep {
             }
             case Choice choice -> {
                 request.stepAside();
-                new PickAttempt(request, choice).start(workers, front, () -> {
-                    if (!choice.isReleased()) post(choice::release);
+                state.copies.onChosen(key);
+                var attempt = new PickAttempt(request, key, choice);
+                attempt.start(workers, front, () -> {
+                    if (!choice.isReleased()) post(() -> release(attempt, state));
                 });
             }
         }
@@ -150,8 +163,12 @@ final class PickStep {
     }
 
     private void waitInLine(PendingAppend request) {
+        waitIn(lines::add, request);
+    }
+
+    private static void waitIn(Consumer<PendingAppend> place, PendingAppend request) {
         request.stepAside();
-        if (request.leaveBundle()) lines.add(request);
+        if (request.leaveBundle()) place.accept(request);
     }
 
     /** For a change that is about to be judged. Returns false if the index cannot say what it would replace. */
@@ -185,7 +202,11 @@ final class PickStep {
             var chooser = new Chooser();
             sequencer.showEventsTo(chooser);
             current = new OfEpoch(
-                    epoch, chooser, new PoolsInUse(loader, chooser, epoch::hasEnded, this::post), new PoolHeaders());
+                    epoch,
+                    chooser,
+                    new PoolsInUse(loader, chooser, epoch::hasEnded, this::post),
+                    new PoolHeaders(),
+                    new PickCopies());
         }
         return current;
     }
@@ -197,7 +218,10 @@ final class PickStep {
 
     /** Once its epoch has ended, or the commit loop has. */
     void close() {
-        if (current != null) current.pools.close();
+        if (current != null) {
+            current.pools.close();
+            current.copies.refuseAll(Unavailable.leaderChanged());
+        }
         current = null;
         tasks.clear();
         lines.refuseAll(Unavailable.leaderChanged());

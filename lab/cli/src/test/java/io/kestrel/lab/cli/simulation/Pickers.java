@@ -197,6 +197,8 @@ final class Pickers {
                 settle(sent);
             });
         }
+        // Its own copy is no rival, so a pick that is otherwise alone must still get the first run.
+        if (isAlone && dice.oneIn(2)) settle(sent);
         settle(sent);
         return sent;
     }
