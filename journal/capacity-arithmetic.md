@@ -12,7 +12,7 @@ How each figure in [the guide to capacity](../docs/capacity.md) was extrapolated
 | Start after a kill | 1.2 to 3.8 s at 1 million, 1.4 to 2.6 s at 100 million; 4.9 and 8.8 s with the cores full | A few seconds | Only the last segment is read. With 88,000 segments and 6,200 index files, none in the page cache, a node was ready in 2.2 s. It then reads its filters in the background, and look-ups are slower until it has. |
 | Compaction | Each byte of the index written 4.3 times at 100 million | About 9 times, or 40 MB/s and 4 cores at the peak | It grows with the logarithm of the size. A core merges about 10 MB/s. |
 | Compacting all of the index's tails | About 35 s of one core at 100 million | 12 hours in the background, once in 2 billion events | Linear |
-| Filling an empty node by [files](../docs/catching-up.md) | 200 million small events, 27 GB with the index, in 80 s between machines of 8 cores | The time to copy the log and the index, and about 3 hours to check the index | Linear |
+| Filling an empty node by [files](../server/node/CATCHING-UP.md) | 200 million small events, 27 GB with the index, in 80 s between machines of 8 cores | The time to copy the log and the index, and about 3 hours to check the index | Linear |
 | The same from entries | 200 million small events in 205 s; full-size ones at 0.7 to 1.4 million a second | 8 to 12 hours at best | Linear. Flushes read old tails, which at that size come from the disk. |
 | Rebuilding the index alone | 60 million small events in 29 to 34 s, on 4.5 cores | 4.5 hours at best | Linear, with the same caveat |
 | Reading everything | 420 MB/s for one client, 1,280 for four | 8 hours, or under 3 | Linear |
@@ -26,7 +26,7 @@ filter in each, and two more blocks in each run that holds the tag. So a seat or
 filters are cached, and a fan who has often bought since then costs up to 40. With nothing cached, add a read for each run. Reading
 the event that was found takes 2 more.
 
-Look-ups run before the serial step, and [few of them read the disk at once](../docs/indexing.md#cold-reads). Those that a summary cannot
+Look-ups run before the serial step, and [few of them read the disk at once](../server/index/README.md#cold-reads). Those that a summary cannot
 answer run on a pool of threads. On Linux, a thread that waits for the disk is joined by a spare thread, up to 16 times
 `--worker-threads` in all, so a cold look-up delays only its own call. Elsewhere, raise that option.
 
@@ -56,7 +56,7 @@ each order would make several times as many.
 
 ## Keys
 
-A new idempotency key costs one probe of [the filter of keys](../docs/indexing.md#the-filter-of-keys), whatever its form. The
+A new idempotency key costs one probe of [the filter of keys](../server/index/README.md#the-filter-of-keys), whatever its form. The
 [measurements](key-filter.md) are of 30 million random keys, on a busy machine. **The two other columns are
 extrapolated,** with 0.6 keys an event.
 
@@ -86,7 +86,7 @@ Random keys are also 60% of the index. With them, give the process a limit of 65
 
 ## The model of 30 billion events
 
-[`bench history --aged`](../docs/benchmarks.md#history---aged) has random keys, a sixtieth of the index and of each cache and filter,
+[`bench history --aged`](../lab/harness/BENCHMARKS.md#history---aged) has random keys, a sixtieth of the index and of each cache and filter,
 and next to no page cache. **Five voters, each with 8 cores and a disk of its own, carried 120,000 appends a second from a cold start.
 They did not in the ten seconds after their leader was killed.** These are [two runs](cold-look-ups.md#a-question-for-separate-machines) on virtual machines.
 

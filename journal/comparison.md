@@ -12,7 +12,7 @@ UmaDB.
 | PostgreSQL | Conditions are yours to write. | [The designs that we tried](paths/spikes/peers/RESULTS.md) |
 
 The rates are from [one run of `bench spread --peers`](earlier-runs.md#against-other-stores), on `42792f3`.
-[The benchmarks' guide](../docs/benchmarks.md#spread) says how each peer was set up, and what it does not promise.
+[The benchmarks' guide](../lab/harness/BENCHMARKS.md#spread) says how each peer was set up, and what it does not promise.
 
 KronosDB's authors report 234,000 appends a second with a p99 of 1.7 ms, on three machines with NVMe disks, in runs of
 8 s. That is another workload on other hardware, so the README does not set it beside ours, and does not claim that

@@ -4,7 +4,7 @@
 
 A node that lacks the whole log fetched it from the leader entry by entry, and indexed it again. [Half of that work](catching-up.md#on-one-machine) was the
 index, which the other voters already had. At 30 billion events that is 8 to 12 hours for a new voter, and 4.5 or more for a damaged index.
-[The guide](../docs/catching-up.md) says what happens now.
+[The guide](../server/node/CATCHING-UP.md) says what happens now.
 
 ## Whom to believe about an index
 

@@ -289,7 +289,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
   after a power cut.
 - **[The archive](../docs/archive.md)** is a continuous backup in a folder or an S3-compatible bucket. `restore` can stop
   at a time, with `--until`. Entries that are damaged on every voter are repaired from it.
-- **[Catching up by files](../docs/catching-up.md):** a node that is far behind copies segments and an index from another
+- **[Catching up by files](../server/node/CATCHING-UP.md):** a node that is far behind copies segments and an index from another
   voter or the archive.
 - **[Compression](../docs/capacity.md#compression)** of old segments, and a forecast of when the disk will be full.
 - **[`kestrel import`](../docs/importing.md)** makes a cluster from an existing history, and `kestrel read --export` prints

@@ -4,7 +4,7 @@ The figures of earlier builds, as they were reported then, against the targets o
 rehearsal in their warm-up, so they do not compare with a first rush. [Performance](../docs/performance.md) has the present figures.
 
 Kestrel carries the on-sale's 120,000 appends a second on one 32-core machine. The worst group's p99 is 44 to 106 ms. That **misses the
-targets** of about 28 ms for the crowd and 11 for bystanders and subscribers. [Benchmarks](../docs/benchmarks.md) says how each scenario is run. Every run here
+targets** of about 28 ms for the crowd and 11 for bystanders and subscribers. [Benchmarks](../lab/harness/BENCHMARKS.md) says how each scenario is run. Every run here
 passed its audit unless it says otherwise, and bold is a miss.
 
 Unless it says otherwise, three voters and the load share one virtual machine with 32 AMD EPYC hardware threads and one
@@ -173,7 +173,7 @@ ran on another such machine. Both take half of the default 60 s. The host was bu
 ## `33e49f17` and `66fc8a7e`
 
 Three voters and the load share one virtual machine with 32 AMD EPYC hardware threads and one disk, with sync on, after `./kestrel train`.
-Every run that finished passed its audit, and none is left out. **Bold is a miss.** [Benchmarks](../docs/benchmarks.md) says how each scenario is run.
+Every run that finished passed its audit, and none is left out. **Bold is a miss.** [Benchmarks](../lab/harness/BENCHMARKS.md) says how each scenario is run.
 
 ### The main job
 

@@ -1,6 +1,6 @@
 # Fault runs
 
-Every counted run of the independent check, newest first. [The guide](../docs/fault-run.md) says how the checks work, and
+Every counted run of the independent check, newest first. [The guide](../lab/harness/FAULT-RUN.md) says how the checks work, and
 [the final check](final-check.md) has the runs that followed these.
 
 ## Seed 965919537 with every slow append traced

@@ -10,7 +10,7 @@ rate on a short log too, and refuses calls.
 Three voters and the load share one virtual machine with 32 AMD EPYC hardware threads and one disk, with sync on. Its
 host has other tenants. "Host wait" is the time for which all its cores together waited for the host in a run, of about
 4,000 s that they had. The build is `84173cb4`, with the targets of its time, unless another is named.
-Every run passed its audit, and **bold is a miss.** [Benchmarks](../docs/benchmarks.md) describes each scenario, and
+Every run passed its audit, and **bold is a miss.** [Benchmarks](../lab/harness/BENCHMARKS.md) describes each scenario, and
 [the journal](earlier-runs.md) has earlier builds.
 
 ## The main job

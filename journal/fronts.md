@@ -24,7 +24,7 @@ Moving them at once when a leader is elected was not tried: 130 subscriptions wo
 
 ## Step 2: flat appends, fronts and bundles
 
-[Architecture](../docs/architecture.md#the-path-of-an-append) has the result. These choices were weighed by argument, except where a figure is given.
+[Architecture](../docs/architecture.md#an-append) has the result. These choices were weighed by argument, except where a figure is given.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Hung disks, hung reads and a leader that cannot be called
 
-Edition `v5` of [the fault run](../docs/fault-run.md) has the faults behind [H2](bugs/H2-restart-beside-a-hung-disk.md) and
+Edition `v5` of [the fault run](../lab/harness/FAULT-RUN.md) has the faults behind [H2](bugs/H2-restart-beside-a-hung-disk.md) and
 [H3](bugs/H3-leader-that-cannot-be-called-or-read.md).
 
 **The usual check would have passed.** It asks whether anything commits, and such a leader still commits what is sent straight

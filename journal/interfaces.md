@@ -1,7 +1,7 @@
 # Timing every interface
 
 Only the Java client had been timed. `./kestrel bench interfaces` puts the same calls through all five interfaces, so
-that the worst gap can be closed first. [The manual](../docs/benchmarks.md#interfaces) says what it runs.
+that the worst gap can be closed first. [The manual](../lab/harness/BENCHMARKS.md#interfaces) says what it runs.
 
 ## Choices
 

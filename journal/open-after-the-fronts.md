@@ -1,6 +1,6 @@
 # What was open after the fronts were built
 
-The roadmap at `adb63f2d`, with the runs and seeds behind each entry. [The roadmap](../docs/roadmap.md) has what is open now.
+The roadmap at `adb63f2d`, with the runs and seeds behind each entry. [The roadmap](../README.md#known-issues) has what is open now.
 
 ## Known bugs
 

@@ -7,7 +7,7 @@ founders could return only one at a time. They depended on timing and on a comma
 
 ## The design
 
-[The rules](../docs/who-may-vote.md) are now eleven. Three went, with five classes, and two came. Neither new one has a timer or a message of its own.
+[The rules](../server/consensus/WHO-MAY-VOTE.md) are now eleven. Three went, with five classes, and two came. Neither new one has a timer or a message of its own.
 
 An old log is safe if no more of *its* voters' disks are old than *its* minority. So empty disks must add nothing, since retired machines are emptied without limit,
 and the tolerance must never rise past what old logs allow for. Going from one old disk to two is the only rise that is left, and it has a rule.

@@ -22,10 +22,18 @@ class DocumentedCommandsTest {
     private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
     private static final Pattern OPTION = Pattern.compile("--[a-z-]+");
 
+    private static final List<String> BESIDE_THE_CODE = List.of(
+            "README.md",
+            "CONTRIBUTING.md",
+            "lab/harness/BENCHMARKS.md",
+            "lab/harness/FAULT-RUN.md",
+            "server/README.md",
+            "server/consensus/WHO-MAY-VOTE.md",
+            "server/node/CATCHING-UP.md");
+
     static List<Guide> guides() throws IOException {
         try (Stream<Path> files = Files.list(Guide.ROOT.resolve("docs"))) {
-            return Stream.concat(
-                            Stream.of("README.md", "CONTRIBUTING.md"), files.map(file -> "docs/" + file.getFileName()))
+            return Stream.concat(BESIDE_THE_CODE.stream(), files.map(file -> "docs/" + file.getFileName()))
                     .filter(name -> name.endsWith(".md"))
                     .map(Guide::new)
                     .toList();

@@ -1,5 +1,5 @@
 /**
- * The rules that make an old or empty disk safe, with no I/O, threads or clock. {@code docs/who-may-vote.md} states them, and says why
+ * The rules that make an old or empty disk safe, with no I/O, threads or clock. {@code WHO-MAY-VOTE.md} states them, and says why
  * they are enough. Comments here cite them by number:
  *
  * <ol>

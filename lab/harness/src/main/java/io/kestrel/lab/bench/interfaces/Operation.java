@@ -2,7 +2,7 @@ package io.kestrel.lab.bench.interfaces;
 
 import java.util.List;
 
-/** A row of the table for each interface. To add one, see docs/benchmarks.md. */
+/** A row of the table for each interface. To add one, see lab/harness/README.md. */
 interface Operation<C extends Call> {
     String name();
 
