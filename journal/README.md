@@ -176,7 +176,7 @@ decides nothing, and is true only of the builds that it names.
 | [names](names.md) | Folders that show the architecture, and a table of old and new names | Holds |
 | [comparison](comparison.md) | The sources of the README's comparison with other stores | Holds as of January 2027 |
 | [native-crash](native-crash.md) | How two builds of Zstandard corrupted memory, and why zstd-jni is held back | Holds |
-| [earlier-changes](earlier-changes.md) | The changelog up to `2f8ca06c`, fix by fix | Record |
+| [earlier-changes](earlier-changes.md) | The changelog up to `e82adefd`, fix by fix | Record |
 | [open-after-the-fronts](open-after-the-fronts.md) | An earlier roadmap, with its runs and seeds | Record of runs |
 | [comparing-builds](comparing-builds.md) | Comparing builds and settings | Holds |
 | [one-edition](one-edition.md) | The fault run has one edition | Holds |

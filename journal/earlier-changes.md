@@ -1,6 +1,110 @@
-# Changes up to `2f8ca06c`
+# Changes up to `e82adefd`
 
 The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.md) keeps the upgrade steps that still hold.
+
+## From `d09e3105` to `e82adefd`
+
+### Fixed
+
+- A vouch cannot cut an acknowledged sale, and no start or failed `up` erases the proof that a disk is old.
+- Damage to a voter's last writes cannot pass for an unfinished write. A read replica syncs events before it serves
+  them.
+- A promotion, restore, repair or salvage takes the best copy of each entry. `restore --rules` begins with the given
+  rules.
+- Exports, salvage and imports carry rules, closed keys and consumers.
+- Slow or failing deletes do not hold the archive back.
+- Follow-ups, rules and consumers stay within a node's memory, and a folder that holds a huge one comes up.
+- A second voter's index confirms each append and follow-up, and a third settles a difference. In `details.fronts`,
+  `confirmed` and `unconfirmed` replace `checked`.
+- A step of the clocks stays held back through restarts and changes of voters. Declines do not run the log's time ahead.
+- A running client stops if a vouch lost its position. `append` and `tail` take `--history`.
+- An ended receipt leaves its append's key open. Changes to consumers take a key, and then take effect once. `replay`
+  and `discard` take exactly what is parked.
+- Axon's engine confirms only what is stored, with the events of subscribing handlers. Lazy Spring listeners run.
+- A traced resend over UmaDB's protocol or /dcb gets the first attempt's answer.
+- `rule set` and `rule check` name a type or tag that no event has. The example shop keeps the three rules.
+- The Kafka relay gets through large appends and outages. A view is built again if its database goes back to before it.
+- A read replica leaves a voter whose disk is stuck. A small one frees a full disk, and holds one large entry at a time.
+- A follower with a full disk votes, and moves a long fork aside in pieces. A damaged `log/owner` or `format`, an added or
+  lagging voter's damaged log, and an active segment that was deleted or replaced all heal.
+- A seal proves a snapshot old wherever it is mounted. A voter that crashes in a vouch, or misses an accepted loss that
+  keeps its events, returns.
+- A clock that has run on outweighs rebooted ones. `confirm-clock` answers once a majority has it on disk.
+- A leader that is too small for a follow-up hands over.
+- `promote --rules` begins with the given rules, and `--through` keeps the records after its event. A copy of an archive
+  without `histories/` fails its check. `salvage` reads `log/damaged/`. No import takes a failed export for whole.
+- A message loses an attempt only if its worker got it, a crash parks only its cause, and a nack's delay outlasts a
+  change of leader. A new leader deals no acknowledged message again. Handlers for one order key do not overlap, and no
+  worker ends or stalls for a handler that fails or hangs. Other consumers, or one large message, do not stall a consumer.
+- A lagging voter gives the leader's term. Java's `onlyIn`, `history` in Python's and TypeScript's calls, and `--history`
+  in `read` and `consumer create` tie a position to its history.
+- A Java client's appends that share a tag commit in the order of their calls. `inAnyOrder()` opts out.
+- The Java client limits reads apart from appends, so an excess of one does not refuse the other.
+- A strict consumer reads on however many keys its parked messages hold.
+- Subscribers that catch up do not starve HTTP reads on a busy node.
+- A node that has missed a vouch, and has no leader or has just woken from a pause, does not call the new history invalid.
+  A voter that missed one rejoins also if the others have been replaced since.
+- Clients wait for a large call on a slow link, and leave a frozen node. TypeScript calls an oversized request invalid,
+  and uses TLS to an IP address. A gRPC subscription ends on a node with no leader.
+- Only its own version can change a view's table. A true vouch stops no view or Axon processor, and a hung handler is
+  given up during an outage too. A `@Transactional` method joins a view beside JPA.
+- Axon commits no token for events that were rejected, and its reset works across vouches and older backups.
+- A scoped token can repeat a decision, and `explain` knows receipts and follow-ups. A revoked token's calls and
+  connections end. Idle connections get no read refused. Once every node is upgraded, `token add --own-keys` keeps other
+  tokens from closing a service's keys.
+- No index file answers before it has been checked, and most of the index's memory is checked on each use.
+- A voter that gives up commits which a power cut made it forget raises the alarm. One that was silent during an accepted
+  loss follows, and keeps a copy.
+- Drifted or corrected clocks, or a slow one beside an absent voter, release no hold early.
+- A leader that refuses calls, is starved, loses large packets or resolves nothing is replaced sooner. Costly conditions
+  with short timeouts, and appends with very many contested balances, settle.
+- An import refuses an export that broke off. `d09e3105` cannot restore a backup of format 5 that this build took.
+- A true vouch stops no `EventSource`. A view gives up a statement that hangs in SQLite. Axon keeps null metadata.
+- A missing `log/owner` is written again. Rules beyond 64 MiB are kept on the disk.
+- A Java client serves the backlog of an outage. By default it holds 100,000 to a million calls, as its heap allows.
+- Axon's `tokenAt` works under `--read-types`, if the engine is given those types.
+- A scoped token sees only its own limit's balance. `explain` gives the figures of the rules that it judged by.
+- A killed import knows if it lacks a record. A restored folder has its backup's entry format, and a copy of its lineage.
+- `promote` and `restore` end when a quota is full.
+- A local node does not outlive a parent that is killed as it starts.
+- A switch that is both a flag and a setting is on. `up` takes relative paths from the current folder.
+- The status and the console show dead voters and replicas, and a release's name ends in its protocol and format.
+
+## From `2f8ca06c` to `d09e3105`
+
+### Faster
+
+[Performance](../docs/performance.md) has the figures.
+
+- Every voter looks up its own clients' appends, so the leader does less.
+- Batches are compressed, on disk and on the network: about 104 bytes for an event of the on-sale, not 394.
+- A new key costs no disk read, and a cold tag one. Nodes rewrite their index files for that, in the background, so the
+  archive's next checkpoint of the index is a whole one.
+- A killed leader is noticed sooner, and its successor is at full speed sooner.
+- Rivals for a hot tag hear sooner that it is sold out.
+- After a power cut a voter syncs its files side by side, so one slow disk holds up the cluster less.
+- A node that catches up paces its copy by the cluster's latency.
+- When the cluster slows down, the Java client keeps its backlog instead of refusing it.
+
+### Fixed
+
+- **Lost or reused positions.** Disks from an earlier set of voters could elect a leader. A false vouch reused positions
+  under the same history id. A rolled-back cluster served while its archive was away. A term or membership that changed
+  on one disk, with right checksums, could spread.
+- **Wrong effects.** A view's handler could commit behind the view, and take effect twice. An `EventSource` resumed in
+  another history. Axon took new events for replays after a restore. A command could reach another cluster. UmaDB's
+  `after` in a read was ignored. A retry under a new trace got `KeyReused`.
+- **Names.** One name that listed two clusters led a client to the first, and is now refused. Python and TypeScript
+  could stay at an unready host of a shared name.
+- **Needless failures.** Stuck subscribers could get a read refused. TypeScript said Unknown of an append that was
+  refused while the history changed.
+- **False health.** A follower with a full or hung disk stayed ready, a full volume under the index showed nowhere, and
+  the console said "healthy" beside a dead replica or a stopped view.
+- **Outages.** A leader whose read of the log hung cast no more votes. With an archive, a majority that started on empty
+  disks could keep the cluster down after its own disks were back. A peer that answered at another voter's address
+  counted twice in healing. A restore gave up on a bucket whose answers were damaged on their way.
+- **Everyday inputs.** Files and bodies may have a byte order mark. Times may be as PostgreSQL, Python and `date` print
+  them. Nodes start with a `noexec` or read-only temporary folder, and with your own heap or collector flags.
 
 ## Since `a69ddc4f`
 
