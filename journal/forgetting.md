@@ -7,7 +7,7 @@ Fans may ask to be forgotten, and the log keeps everything. The options were wei
 | Erase events in the store | It breaks the hash chain that healing rests on, and cannot reach backups or archives. |
 | Keep personal fields only in SQL | The simplest, and right if their history is not needed. But then a change takes two writes, and a view cannot be rebuilt from the log. |
 | A key for each fan, inside the store | The keys would be copied with the log, to the very places from which nothing can be deleted. |
-| **A key for each fan, in the application's database** | Chosen. It needs nothing from the store, so it is [a recipe](../docs/forgetting.md) and not a feature. |
+| **A key for each fan, in the application's database** | Chosen. It needs nothing from the store, so it is [a recipe](../docs/modelling.md#forgetting-a-person) and not a feature. |
 
 **The event comes before the key's destruction.** In the other order, a crash between the two would leave her fields in every view.
 In this order it leaves a key, which the next `Fans.open` destroys. The same step repairs a restore of either side.

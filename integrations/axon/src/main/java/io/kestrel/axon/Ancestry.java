@@ -49,7 +49,7 @@ final class Ancestry {
             long position = checkpoint.place();
             if (isKept(earlier, position, checkpoint.getTerm(), history)) return;
             throw new EventStoreException(
-                    "This token is at position %d of history %s, but the cluster's history is %s. Check the address. After a restore or a loss, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See docs/integrations.md."
+                    "This token is at position %d of history %s, but the cluster's history is %s. Check the address. After a restore or a loss, stop the processor, store ReplayToken.createReplayToken(its token, the engine's first token) for each segment, and rebuild what it feeds. See integrations/axon/README.md."
                             .formatted(position, earlier, history));
         });
     }

@@ -116,7 +116,7 @@ public final class KestrelTrackingToken extends GlobalSequenceTrackingToken {
             return own >= token.place;
         }
         throw new EventStoreException(
-                "No fork point is known between %s and %s, so replays cannot be told from new events. Reset the processor from a token of the new history, at its old position or at the last that was kept, whichever is lower. See docs/integrations.md."
+                "No fork point is known between %s and %s, so replays cannot be told from new events. Reset the processor from a token of the new history, at its old position or at the last that was kept, whichever is lower. See integrations/axon/README.md."
                         .formatted(this, token));
     }
 

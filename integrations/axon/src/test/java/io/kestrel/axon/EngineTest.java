@@ -126,9 +126,8 @@ class EngineTest {
 
     @Test
     void theGuidesConfigurationStoresInKestrel() throws IOException {
-        String example = Files.readString(Path.of("../../docs/integrations.md"))
-                .split("```java\n")[2]
-                .split("```")[0];
+        String example =
+                Files.readString(Path.of("README.md")).split("```java\n")[1].split("```")[0];
         assertThat(Files.readString(Path.of("src/test/java/io/kestrel/axon/EngineTest.java")))
                 .containsIgnoringWhitespaces(example);
         KestrelClient client = nodes.client();

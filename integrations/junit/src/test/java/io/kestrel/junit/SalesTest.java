@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-/** The example in docs/integrations.md. */
+/** The example in this module's README. */
 @WithKestrel
 class SalesTest {
     @Test
@@ -25,7 +25,7 @@ class SalesTest {
 
     @Test
     void theGuideShowsThisCode() throws IOException {
-        String guide = Files.readString(Path.of("../../docs/integrations.md"));
+        String guide = Files.readString(Path.of("README.md"));
         String example = guide.split("```java\n")[1].split("}\n```")[0];
 
         assertThat(Files.readString(Path.of("src/test/java/io/kestrel/junit/SalesTest.java")))

@@ -16,7 +16,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.stereotype.Service;
 
-/** The application in docs/spring.md. */
+/** The application in integrations/spring/README.md. */
 @SpringBootApplication
 class Tickets {
     record SeatSold(@EventTag String seat, @EventTag String fan, int price) {}

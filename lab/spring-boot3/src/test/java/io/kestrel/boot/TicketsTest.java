@@ -173,7 +173,8 @@ class TicketsTest {
         String code = Files.readString(sources.resolve("Tickets.java"))
                 + Files.readString(sources.resolve("TicketsTest.java"))
                 + Files.readString(sources.resolve("../listener/ListenerTest.java"));
-        String[] examples = Files.readString(Path.of("../../docs/spring.md")).split("```java\n");
+        String[] examples =
+                Files.readString(Path.of("../../integrations/spring/README.md")).split("```java\n");
 
         assertThat(examples).hasSizeGreaterThan(1);
         for (int i = 1; i < examples.length; i++)

@@ -27,7 +27,7 @@ import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.stereotype.Component;
 
-/** The worker of docs/spring.md. */
+/** The worker of integrations/spring/README.md. */
 @Tag("slow")
 class ListenerTest {
     @Component

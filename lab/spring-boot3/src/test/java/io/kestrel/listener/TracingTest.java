@@ -55,7 +55,7 @@ import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.annotation.Bean;
 
-/** What docs/tracing.md says, with the shaded client and Spring Boot's own tracing. */
+/** What docs/client.md says, with the shaded client and Spring Boot's own tracing. */
 @Tag("slow")
 @WithKestrel
 class TracingTest {

@@ -1,2 +1,2 @@
-/** Forgetting a fan although the log keeps everything. docs/forgetting.md explains it; start at {@code Fans}. */
+/** Forgetting a fan although the log keeps everything. docs/modelling.md explains it; start at {@code Fans}. */
 package io.kestrel.tickets.privacy;

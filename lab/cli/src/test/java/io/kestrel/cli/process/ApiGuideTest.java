@@ -18,7 +18,7 @@ class ApiGuideTest extends RealProcessTest {
             Pattern.compile("curl (?:-X (\\w+) )?localhost:50052(\\S+) -d '([^']+)'\\s+(\\S+)");
 
     @ParameterizedTest
-    @CsvSource({"api.md, 4", "picks.md, 3"})
+    @CsvSource({"api.md, 10", "picks.md, 3"})
     void theRequestsAreAnsweredAsShown(String guide, int leastRequests) throws IOException {
         List<MatchResult> examples = EXAMPLE.matcher(Files.readString(Path.of("../../docs", guide)))
                 .results()

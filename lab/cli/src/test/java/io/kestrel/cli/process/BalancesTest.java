@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 
-/** The balances under a prefix, held against a replay of the log. docs/present-state.md shows some of this code. */
+/** The balances under a prefix, held against a replay of the log. docs/picks.md shows some of this code. */
 class BalancesTest extends RealProcessTest {
     private static final Rule ONE_A_SEAT =
             Rule.onPrefix("one-a-seat", "seat:", 1, "SeatHeld").less("SeatReleased");
@@ -97,7 +97,7 @@ class BalancesTest extends RealProcessTest {
 
     @Test
     void theGuidesMapFollowsTheLog() {
-        new Guide("docs/present-state.md").requireJavaIsCopiedIn(getClass());
+        new Guide("docs/picks.md").requireJavaIsCopiedIn(getClass());
         start(1);
         KestrelClient client = client();
         client.admin().setRule(ONE_A_SEAT);

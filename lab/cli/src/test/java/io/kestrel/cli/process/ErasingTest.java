@@ -17,13 +17,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The last recipe of docs/forgetting.md, which moves a log to a new cluster without what it held in the clear. */
+/** The last recipe of docs/modelling.md, which moves a log to a new cluster without what it held in the clear. */
 class ErasingTest extends RealProcessTest {
     private static final String ADDRESS = "ada@example.com";
 
     @Test
     void noSaleHasItsTicketIssuedAgain() throws Exception {
-        String recipe = Guide.read(Guide.ROOT.resolve("docs/forgetting.md"))
+        String recipe = Guide.read(Guide.ROOT.resolve("docs/modelling.md"))
                 .replaceAll("\\s+", " ")
                 .replaceFirst(".*in the clear stays there", "");
         start(1);

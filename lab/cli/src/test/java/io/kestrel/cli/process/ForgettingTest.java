@@ -34,9 +34,11 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The recipe in docs/forgetting.md, and what that page says is left. */
+/** The recipe in docs/modelling.md for forgetting a person, and what that page says is left. */
 @SuppressWarnings("NullAway.Init")
 class ForgettingTest extends RealProcessTest {
+    static final String SECTION = "Forgetting a person";
+
     private KestrelClient client;
     private PostgresServer postgres;
     private DataSource keyDatabase;
@@ -52,7 +54,7 @@ class ForgettingTest extends RealProcessTest {
 
     @Test
     void aForgottenFanLeavesTheViewsAndCannotBeReadFromTheLog() throws Exception {
-        new Guide("docs/forgetting.md").requireJavaIsCopiedIn(getClass());
+        new Guide("docs/modelling.md").section(SECTION).requireJavaIsCopiedIn(getClass());
         Fans fans = Fans.open(client, keyDatabase);
         UUID ada = fans.register("ada@example.com");
 

@@ -28,8 +28,22 @@ final class Guide {
 
     /** @param name from the project's root, such as {@code docs/api.md} */
     Guide(String name) {
+        this(name, read(ROOT.resolve(name)).replaceAll(" \\\\\n +", " "));
+    }
+
+    private Guide(String name, String text) {
         this.name = name;
-        text = read(ROOT.resolve(name)).replaceAll(" \\\\\n +", " ");
+        this.text = text;
+    }
+
+    /** The part under a heading of the second level. */
+    Guide section(String heading) {
+        return new Guide(name, textUnder(heading));
+    }
+
+    /** All but that part, which another test takes. */
+    Guide without(String heading) {
+        return new Guide(name, text.replace(textUnder(heading), ""));
     }
 
     Stream<String> commands() {
@@ -75,6 +89,12 @@ final class Guide {
     @Override
     public String toString() {
         return name;
+    }
+
+    private String textUnder(String heading) {
+        return find(Pattern.compile("(?ms)^## " + Pattern.quote(heading) + "\n(.*?)(?=^## |\\z)"))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError(name + " has no section " + heading));
     }
 
     private Stream<String> find(Pattern pattern) {

@@ -170,7 +170,7 @@ class ModellingGuideTest extends RealProcessTest {
     void everyExampleIsInThisFile() {
         String source = Guide.read(Path.of("src/test/java/io/kestrel/cli/process/ModellingGuideTest.java"));
         // A record is a member here, apart from the statements that follow it in the guide.
-        for (String example : guide.fenced("java"))
+        for (String example : guide.without(ForgettingTest.SECTION).fenced("java"))
             assertThat(example.split("(?m)(?<=^}$)"))
                     .allSatisfy(part -> assertThat(source).containsIgnoringWhitespaces(part));
     }
