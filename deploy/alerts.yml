@@ -1,5 +1,5 @@
 # Example alerts. They expect one Prometheus job for each cluster, whose name begins with "kestrel".
-# Tune the thresholds to your load. docs/operations.md says what to do about each failure.
+# Tune the thresholds to your load. docs/recovery.md says what to do about each failure, and docs/monitoring.md about slow calls.
 # A node that lags or is cut off keeps old figures, so what holds for the whole cluster is taken from its leader.
 groups:
   - name: kestrel

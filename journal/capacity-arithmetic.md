@@ -16,7 +16,7 @@ How each figure in [the guide to capacity](../docs/capacity.md) was extrapolated
 | The same from entries | 200 million small events in 205 s; full-size ones at 0.7 to 1.4 million a second | 8 to 12 hours at best | Linear. Flushes read old tails, which at that size come from the disk. |
 | Rebuilding the index alone | 60 million small events in 29 to 34 s, on 4.5 cores | 4.5 hours at best | Linear, with the same caveat |
 | Reading everything | 420 MB/s for one client, 1,280 for four | 8 hours, or under 3 | Linear |
-| A pass of the scrubber | 16 MiB/s, as set; 128 in the quiet after a start or a rush | 3 days, or 8 hours. The index's checksums are done in the first eighth. Its [audit](../docs/healing.md#how-damage-is-found) has a pace of its own, and may outlast the pass. | Linear. A restart goes on where it was. |
+| A pass of the scrubber | 16 MiB/s, as set; 128 in the quiet after a start or a rush | 3 days, or 8 hours. The index's checksums are done in the first eighth. Its [audit](../docs/recovery.md#damage) has a pace of its own, and may outlast the pass. | Linear. A restart goes on where it was. |
 
 **Reads for one look-up.** The number of sorted runs in the index rises to 20 and falls again, with a mean of 11 to 12.
 During a long peak up to 80 files may wait to
@@ -35,7 +35,7 @@ Be generous with both memory and cores: a long log costs little while cores are 
 
 ## Tag summaries
 
-A condition, a balance and the read of a tag's latest event are answered from [its summary](../docs/tag-summaries.md). The
+A condition, a balance and the read of a tag's latest event are answered from [its summary](../docs/capacity.md#tag-summaries). The
 [measurements](tag-directory.md) are of a model with 100 million events and 20 million tags: a quarter are fans,
 and the rest seats. **The two other columns are extrapolated,** with one tag for every five events. Count your own: a tag for
 each order would make several times as many.

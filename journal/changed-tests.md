@@ -152,7 +152,7 @@ These changes were made against intermittent failures. A review that wrote none 
 | TypeScript's scripted tests | Their clock stands still while the process stalls. | As strict: the same limits. They no longer see a client that blocks its own event loop. |
 | `NamesTest`, `test_names.py`, `names.test.ts` | Three expected failures became demands. | Stricter, and `test_names.py` has its first form's case back. The refusal of two clusters needs both to answer within a second of each other, so a stall can fail it in Java and Python. |
 | `test_names.py`, two slow clusters | The same delays on a played clock, and a case on real servers for when replies came | As strict in its two halves. No case now joins them in the asynchronous client. |
-| `ViewHistoryTest`, a plain vouch | Both survivors have the sales before the kill. | Narrower, but only to what [is promised](../docs/histories.md) |
+| `ViewHistoryTest`, a plain vouch | Both survivors have the sales before the kill. | Narrower, but only to what [is promised](../docs/recovery.md#histories) |
 | `Browser`, `ConsoleTest`, `TicketsAppTest` | Clicks wait for their element; a case without a leader, and one with an empty name | As strict or stricter. The browser's log is judged as before. |
 | `BenchHostsTest`, `ClaimedPorts`, `PostgresServer`, `NodeClassCache`, the suite's `Planner` | Claims of ports, cached classes, fewer threads | No assertion or limit changed. |
 

@@ -145,7 +145,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 - Damage to a compressed segment's header costs no event, in a log, an archive or a backup.
 - An unreadable sector in a backup, or in an archive's folder, costs only its block and what follows, and is named.
 - A cluster that its own archive shows to have lost entries
-  [stops](../docs/archive.md#when-the-cluster-is-behind-its-archive) until it is restored or the loss is accepted, and
+  [stops](../docs/recovery.md#when-the-cluster-is-behind-its-archive) until it is restored or the loss is accepted, and
   deletes nothing from the archive. A voter that starts waits up to ten seconds for an archive that does not answer.
   This also stops a cluster that was rolled back before the upgrade, and went on with a warning about its archive.
 - Voters that are behind their archive do not condemn or outrank a right disk that is put back, and their seals do not
@@ -154,7 +154,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
   terms. So does one whose further events were never acknowledged: move its folder elsewhere. So does one with
   fewer events, if the new history lacks any of them.
 - A voter whose committed events a rolled-back majority lacks
-  [keeps its log and says so](../docs/healing.md#when-the-majority-may-be-wrong). With `--archive`, a forked log is replaced
+  [keeps its log and says so](../docs/recovery.md#when-the-majority-may-be-wrong). With `--archive`, a forked log is replaced
   only once the archive has the majority's entries, and so not while it refuses access. A reboot does not change that.
 - A voter whose log had forked in the leader's own term acknowledged later entries, so that they could commit on one disk.
 - Voters that are behind their archive also give way to a voter that was added after their snapshots.
@@ -359,7 +359,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 
 ### What you must change
 
-- **Upgrading from `4f49d9d` needs one full stop.** Later builds allow [rolling upgrades](../docs/upgrading.md). Data
+- **Upgrading from `4f49d9d` needs one full stop.** Later builds allow [rolling upgrades](../docs/operations.md#upgrading). Data
   folders and backups open as they are.
 - `kestrel backup` writes the archive's format. Earlier backups can be checked and restored, but not added to.
 - `--tokens` needs `--tls`. A node without tokens checks `Host` (see `--allow-host`), and every node checks `Origin`.
@@ -405,11 +405,11 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
   application's libraries. `kestrel-junit` is shaded too.
 - The Java client has [events as records](../docs/client.md#events-as-records), facts with positions and times,
   `whenDeclined` and `async().follow`. A subscription has `next(timeout)` and `problem()`.
-- The console [goes to a position, key or time](../docs/monitoring.md#finding-events), shows rules, balances and views, and
+- The console [goes to a position, key or time](../docs/monitoring.md#the-console), shows rules, balances and views, and
   explains an append, as `POST /v1/explain` does.
 - `/healthz` and `/readyz` need no token, and `/metrics` needs only the new `metrics` grant. Admin calls and denials go
   into [an audit log](../docs/security.md#the-audit-log).
-- A release comes with [an ahead-of-time cache](../docs/operations.md#fast-from-the-start), which shortens a new leader's
+- A release comes with [an ahead-of-time cache](../docs/operations.md#the-ahead-of-time-cache), which shortens a new leader's
   warm-up. On another JDK a node makes its own.
 - `./kestrel tickets` runs [an example application](../examples/stadium/README.md), and there is a recipe for
   [forgetting a fan](../docs/forgetting.md).
@@ -437,7 +437,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 - No commit waits for a voter that is catching up, while a majority has the log.
 - A node that cannot serve appends leaves leadership to one that can. A leader under which nothing commits steps down
   within two seconds. `member add` waits for the new voter's index.
-- Accepting a loss [begins a new history](../docs/membership.md#when-a-majority-of-the-disks-is-lost), as a restore does.
+- Accepting a loss [begins a new history](../docs/recovery.md#accepting-a-loss), as a restore does.
   `verify` passes a node only if the voters confirm its log at that moment.
 - One account bounds the memory of all requests, by token and by connection. An `Exchange` message may hold 100,000
   requests.
@@ -473,7 +473,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 
 ### Added
 
-- [Read replicas](../docs/replicas.md), in a tree that arranges itself
+- [Read replicas](../docs/membership.md#read-replicas), in a tree that arranges itself
 - [TLS, mutual TLS between peers, and tokens](../docs/security.md)
 - [Backup and restore](../docs/operations.md#backups)
 - [Prometheus metrics, alerts and a console](../docs/monitoring.md)

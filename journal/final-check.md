@@ -137,7 +137,7 @@ tag's order, and `await` was right each of 1,349 times. No bug was planted to sh
 
 ## Upgrading from `4f49d9d`
 
-Promise 14 starts with the next release, and [the guide](../docs/upgrading.md#from-older-releases) asks for a full
+Promise 14 starts with the next release, and [the guide](../docs/operations.md#from-older-releases) asks for a full
 stop. Both ways were tried, with the clients and the checker of `4f49d9d`.
 
 - **One by one,** the first new voter could not talk to the old ones and was never ready. From the second restart to the

@@ -1,7 +1,7 @@
 # Healing
 
 Raft mends a replica that is behind. It cannot mend one whose old bytes have rotted, and it cannot even see one whose
-entries have the right index and term but other contents. `docs/healing.md` says what happens; this says why. The
+entries have the right index and term but other contents. `server/node/README.md` says what happens; this says why. The
 options were weighed by argument, not by measurement.
 
 ## Repair in place, entry by entry

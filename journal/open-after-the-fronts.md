@@ -16,7 +16,7 @@ None is known to lose data or give a wrong answer, within [the promises](../docs
 | After a vouch, a rebooted voter that holds an uncommitted event beyond the fork point exits. | Move its folder away, and start it again. |
 | A fork is copied aside uncompressed, so a voter with a long one and a full disk does not heal. | Empty that voter. |
 | A leader whose read of the log hangs casts no more votes. If the others need its vote, they wait until the read returns. | Their status names that node. |
-| A sole voter, or a cluster that is stopped as a whole, serves nothing after an upgrade from `a69ddc4f` until its index has been [audited](../docs/upgrading.md). That takes hours on a long log. | Roll through `2f8ca06c`, one voter at a time. |
+| A sole voter, or a cluster that is stopped as a whole, serves nothing after an upgrade from `a69ddc4f` until its index has been [audited](../docs/operations.md#upgrading). That takes hours on a long log. | Roll through `2f8ca06c`, one voter at a time. |
 | An append with the most tags, 640,000, each under three rules, is always refused by a node with 512 MiB of heap. | Split it, or raise the heap. |
 | Commits pause for six seconds, not two, if a starved leader judges an append of 1 MiB or more, and another leader gave way for that in the last ten minutes. | |
 | On full cores, healing can take over its 90 or 120 seconds, and answers can be seconds late. After an overload, unary calls stay slow for up to 10 seconds. A large pool of HTTP connections gets refusals for as long as the load is near the cluster's limit. | Leave cores spare, and use the clients' streams. |
@@ -66,7 +66,7 @@ Its [one limit on calls in flight](client-path.md#one-limit-on-calls-in-flight) 
 
 ## Recovery
 
-- Clients and readers are judged by position alone, so [a false vouch can miss one](../docs/histories.md#limits). Closing that needs a hash beside each position, in answers and checkpoints.
+- Clients and readers are judged by position alone, so [a false vouch can miss one](../docs/recovery.md#histories). Closing that needs a hash beside each position, in answers and checkpoints.
 - The seal has not been tried under systemd, in a container, or across a real reboot.
 - Nothing notices a peer message that changes without a new protocol version.
 - After power loss on every node, a cluster under full load commits a tenth of its rate for about 35 s: its code is cold, and on a long log its look-ups too.

@@ -1,7 +1,7 @@
 # Read replicas
 
 Four hundred application servers read far more than they write, and 595 more nodes must not cost the leader anything.
-`docs/replicas.md` says what happens; this says why. The options were weighed by arithmetic. Only the chosen one was
+`docs/membership.md` says what happens; this says why. The options were weighed by arithmetic. Only the chosen one was
 built and measured.
 
 ## Who feeds them
@@ -87,6 +87,8 @@ cores. Their hosts took up to a third of some machines' time ("steal"), and that
 `bench fleet --nodes 1000 --voter-hosts 2`, on 30 machines. Of four earlier runs only one ended (lag 85 ms, a voter at 202 MiB);
 in the others the leader [ran out of heap](small-nodes.md). All three runs since then ended, passed every audit, and answered every call.
 In each, 51 nodes were killed and 50 cut off, over half of them inner nodes. The 595 stood 16, 128 and 451 deep.
+
+![Latency, lag and the leader's traffic by the number of replicas](fleet.svg)
 
 The latest, at `42792f3` with seed 2235, met every target. Times are in ms, and stages in the order in which they ran.
 

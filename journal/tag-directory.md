@@ -5,7 +5,7 @@
 On [the aged model](aged-model.md) a cold tag cost over 100 µs. RocksDB asks a filter in each of a dozen runs, and unpacks a block in each
 that has a piece of the tag's tail. The filter of all tags had given up at that size, so even an unused tag cost over 30 µs.
 A prototype had shown that one sorted file of counts costs a read and little else. It had no upkeep, recovery or audit.
-[The manual](../docs/tag-summaries.md) says what was built.
+[The manual](../docs/capacity.md#tag-summaries) says what was built.
 
 ## Options
 

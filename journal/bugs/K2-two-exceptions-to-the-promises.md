@@ -4,7 +4,7 @@
 
 The guides listed both as exceptions. A voter that restarted after a later round of copying stopped commits beside a dead
 voter ([guarantees](../../docs/guarantees.md#where-the-cluster-waits)). A node whose last write lay on an unreadable
-sector did not start ([healing](../../docs/healing.md#limits)).
+sector did not start ([healing](../../docs/recovery.md#damage)).
 
 ## Cause
 

@@ -8,7 +8,7 @@
 **Cause.** After a second, an address that had not answered counted for nothing. Whoever had answered spoke for the whole list.
 
 **Fix.** One small class in each language, `Unheard`, finds the addresses that gave no answer and are no members of the cluster that did. Discovery, a
-running client's check for strays, and the command's probe all ask it. [The guide](../../docs/command-line.md#which-cluster) has the rule.
+running client's check for strays, and the command's probe all ask it. [The guide](../../docs/operations.md#which-cluster) has the rule.
 
 | Option | Verdict |
 |---|---|

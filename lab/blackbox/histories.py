@@ -82,7 +82,7 @@ async def grow(r):
 
 
 async def accept_loss(r, survivor, emptied):
-    """The steps of docs/membership.md. The survivor has every acknowledged append, so none may be lost (P106)."""
+    """The steps of docs/recovery.md. The survivor has every acknowledged append, so none may be lost (P106)."""
     old = (await survivor.status())["history"]
     await r.command("member", "vouch", via=survivor, or_else="P106 a voter with its disk cannot be vouched for")
     for node in emptied:

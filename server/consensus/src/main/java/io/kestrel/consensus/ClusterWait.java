@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quorum) {
     private static final String LAST_RESORT =
-            "To go on with what is left, and accept any loss, see docs/histories.md and `kestrel member vouch --all --accept-loss`.";
+            "To go on with what is left, and accept any loss, see docs/recovery.md and `kestrel member vouch --all --accept-loss`.";
 
     /** @param address where a command reaches this node */
     String forLeader(String self, String address) {

@@ -22,7 +22,7 @@ final class NotReadyMessages {
     static String forgottenVoter(PeerStatus leader) {
         return ("%s leads %s with a log from before this node was added, as happens when old disks elect a leader. Acknowledged events "
                         + "may be on this node alone, and their positions used again. If this lasts, stop every voter, and keep this folder. "
-                        + "See docs/membership.md.")
+                        + "See docs/recovery.md.")
                 .formatted(leader.id(), String.join(", ", leader.voters().all()));
     }
 
@@ -50,7 +50,7 @@ final class NotReadyMessages {
         return ("its seal proved that entry %d was committed, but the cluster has gone on without it, as when most disks were "
                         + "rolled back, or an earlier release vouched for old ones. Acknowledged events may be lost, and their positions used again, so this node serves nothing. "
                         + "If a backup holds them, stop every voter and restore it. To accept the loss, rebuild whatever has read from "
-                        + "this cluster, move this node's folder elsewhere and start it again. See docs/membership.md.")
+                        + "this cluster, move this node's folder elsewhere and start it again. See docs/recovery.md.")
                 .formatted(commit.index());
     }
 

@@ -27,7 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Stops a cluster's victim, damages one of its files, starts it, and requires all that {@code docs/healing.md} promises. */
+/** Stops a cluster's victim, damages one of its files, starts it, and requires all that this module's README promises. */
 final class DamageTrial {
     /**
      * @param tail a voter's log ends with entries that never committed. A read replica is given none of those, so its log ends

@@ -25,6 +25,7 @@ class DocumentedCommandsTest {
     private static final List<String> BESIDE_THE_CODE = List.of(
             "README.md",
             "CONTRIBUTING.md",
+            "deploy/helm/kestrel/README.md",
             "lab/harness/BENCHMARKS.md",
             "lab/harness/FAULT-RUN.md",
             "server/README.md",

@@ -28,9 +28,7 @@ class OperatorsGuidesTest extends RealProcessTest {
     private final Guide operations = new Guide("docs/operations.md");
     private final Guide security = new Guide("docs/security.md");
     private final Guide membership = new Guide("docs/membership.md");
-    private final Guide histories = new Guide("docs/histories.md");
-    private final Guide replicas = new Guide("docs/replicas.md");
-    private final Guide healing = new Guide("docs/healing.md");
+    private final Guide recovery = new Guide("docs/recovery.md");
     private final Map<Integer, Job> voters = new TreeMap<>();
     private Terminal terminal;
 
@@ -50,24 +48,24 @@ class OperatorsGuidesTest extends RealProcessTest {
         loseAMachineForGood();
         restore();
 
-        for (Guide guide : List.of(operations, security, membership, histories, healing))
+        for (Guide guide : List.of(operations, security, recovery))
             assertThat(guide.notTaken()).as("never run from %s", guide).isEmpty();
-        assertThat(replicas.notTaken()).singleElement().asString().startsWith("./kestrel up");
+        assertThat(membership.notTaken()).singleElement().asString().startsWith("./kestrel up");
     }
 
     @Test
     void aLocalClusterWithReadReplicas() {
-        Job up =
-                terminal.start(replicas.take("./kestrel up") + " --base-port 0").awaitSaying("\nready");
+        Job up = terminal.start(membership.take("./kestrel up") + " --base-port 0")
+                .awaitSaying("\nready");
 
-        assertThat(ask(replicas.take("kestrel member list"))).contains("r4", "r5");
+        assertThat(ask(membership.take("kestrel member list"))).contains("r4", "r5");
         up.stop();
     }
 
     private void makeAndHandOutSecrets() throws IOException {
         terminal.run(security.take("kestrel certs"));
         terminal.run("kestrel certs --cluster tickets --voter n4=10.0.0.4 n5=10.0.0.5");
-        terminal.run(replicas.take("kestrel certs"));
+        terminal.run(membership.take("kestrel certs"));
         Folders.copy(dir.resolve("secrets"), Files.createDirectories(dir.resolve("etc/kestrel")));
         terminal.run("cp secrets/ca.pem secrets/admin.token secrets/read.token .");
     }
@@ -115,13 +113,13 @@ class OperatorsGuidesTest extends RealProcessTest {
     }
 
     private void addAReadReplica() {
-        Job replica = terminal.start(onMachine("r17", replicas.take("kestrel node")));
+        Job replica = terminal.start(onMachine("r17", membership.take("kestrel node")));
         replica.awaitSaying(READY + " 1").stop();
     }
 
     private void backUp() {
         ask(operations.take("kestrel backup"));
-        ask(healing.take("kestrel verify"));
+        ask(recovery.take("kestrel verify"));
     }
 
     private void changeTheVoters() throws IOException {
@@ -143,7 +141,7 @@ class OperatorsGuidesTest extends RealProcessTest {
         startVoters(3);
         voter(3).awaitSaying("an old copy of a disk would look the same");
 
-        ask(histories.take("kestrel member vouch").replace("NODE", "10.0.0.1:50051"));
+        ask(recovery.take("kestrel member vouch").replace("NODE", "10.0.0.1:50051"));
 
         voter(3).awaitSaying(READY);
         assertThat(ask("kestrel append SeatSold --tag seat:A2")).contains("Committed at 2");
@@ -153,7 +151,7 @@ class OperatorsGuidesTest extends RealProcessTest {
         ask("kestrel rule set one-a-seat --tag-prefix seat: --at-most 1 --taken SeatSold");
         ask(operations.take("kestrel rule list --json"));
         stopVoters(1, 3);
-        terminal.run(onMachine("n1", healing.take("kestrel verify --data")));
+        terminal.run(onMachine("n1", recovery.take("kestrel verify --data")));
         Folders.delete(dir.resolve("var"));
         for (int number : FOUNDERS) terminal.run(onMachine("n" + number, operations.take("kestrel restore")));
         aVoterThatWasAddedFoundsNoClusterOfItsOwn();

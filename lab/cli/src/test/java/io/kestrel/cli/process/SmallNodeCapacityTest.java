@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The sizes that docs/replicas.md gives for a small node. */
+/** The sizes that docs/membership.md gives for a small node. */
 class SmallNodeCapacityTest extends RealProcessTest {
     @ParameterizedTest
     @CsvSource({"900, /v1/rules", "450, /v1/subscribe"})

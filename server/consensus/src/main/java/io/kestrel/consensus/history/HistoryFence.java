@@ -212,7 +212,7 @@ public final class HistoryFence {
                 ("%s holds history %s, which an operator gave up: cluster %s has gone on as history %s, "
                                 + "from a log that ends at entry %d and lacks entries that this node holds or knows of. Nothing was changed. Keep this folder: "
                                 + "it may be the only copy of acknowledged events, which `kestrel salvage` exports. Move it elsewhere and start the node again, and it "
-                                + "will catch up. See docs/histories.md.")
+                                + "will catch up. See docs/recovery.md.")
                         .formatted(
                                 directory,
                                 own,

@@ -127,7 +127,7 @@ public final class HistoryMonitor {
         if (whyItAbstains() instanceof String why) return why;
         return lacksBase
                 ? "it cannot reach the voter whose log this history was begun from. Start that one. If its disk is gone too, "
-                        + "accept that loss as docs/histories.md describes."
+                        + "accept that loss as docs/recovery.md describes."
                 : null;
     }
 
@@ -136,7 +136,7 @@ public final class HistoryMonitor {
         if (departure.entered() instanceof UUID later) {
             return ("it runs on an old disk: its seal shows that it had gone on to history %s. It follows as soon as it reaches a voter "
                             + "of that history. Start one, or mount this node's current disk. No safe command ends this wait. To go on with what is "
-                            + "left, and accept any loss, see docs/histories.md and `kestrel member vouch --all --accept-loss`.")
+                            + "left, and accept any loss, see docs/recovery.md and `kestrel member vouch --all --accept-loss`.")
                     .formatted(later);
         }
         if (departure.pledges().isEmpty()) return null;
@@ -278,7 +278,7 @@ public final class HistoryMonitor {
     private static String wayInto(Lineage next, HistoryView view) {
         String way = view.wouldEnterOnAWord(next)
                 ? "run `kestrel member vouch` here. This node then follows, and keeps a copy of what it gives up."
-                : "move this node's folder elsewhere and keep it, start the node again, and accept the loss as docs/histories.md describes.";
+                : "move this node's folder elsewhere and keep it, start the node again, and accept the loss as docs/recovery.md describes.";
         return ("another voter has gone on to history %s, which lacks entries that this node holds or knows of, and has no leader. "
                         + "Start every other voter. If the missing ones are gone for good, %s")
                 .formatted(next.history(), way);

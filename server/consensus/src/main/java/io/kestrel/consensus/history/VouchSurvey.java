@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 record VouchSurvey(List<VouchStatus> running, Quorum quorum) {
     static final String LAST_RESORT =
             "Nothing was changed. Bring back the other voters or their disks, or restore a backup. "
-                    + "As a last resort, follow docs/histories.md and repeat this with --accept-loss.";
+                    + "As a last resort, follow docs/recovery.md and repeat this with --accept-loss.";
 
     /** Among equals a leader comes first, since only its log can still grow. */
     private static final Comparator<VouchStatus> BEST_LOG_LAST = Comparator.comparing(VouchStatus::lastEntry)

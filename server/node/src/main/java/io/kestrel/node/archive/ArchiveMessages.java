@@ -33,19 +33,19 @@ public final class ArchiveMessages {
     static String endNotFound(ArchiveEnd end) {
         return ("its archive reaches position %d, in entry %d, which none of the voters that answer holds. Start the other voters, on their own disks. "
                         + "If they are gone, restore from the archive, or give that up with `kestrel member vouch --all --accept-loss`. "
-                        + "See docs/archive.md.")
+                        + "See docs/recovery.md.")
                 .formatted(end.lastListed().chain().position(), end.index());
     }
 
     static String verdict(ArchiveEnd lost) {
         if (lost.equals(LossNote.UNREADABLE)) {
             return "its file behind-archive is damaged, so it neither serves nor votes. It goes on by itself once the other voters serve "
-                    + "and its log holds all that the archive does. If that cannot be, see docs/archive.md.";
+                    + "and its log holds all that the archive does. If that cannot be, see docs/recovery.md.";
         }
         long position = lost.lastListed().chain().position();
         return ("its archive shows that this cluster has lost what it had committed%s, as when every disk is rolled back. "
                         + "It neither serves nor votes. Restore from the archive, or give that up with "
-                        + "`kestrel member vouch --all --accept-loss`. See docs/archive.md.")
+                        + "`kestrel member vouch --all --accept-loss`. See docs/recovery.md.")
                 .formatted(position == 0 ? "" : ", up to position " + position);
     }
 }

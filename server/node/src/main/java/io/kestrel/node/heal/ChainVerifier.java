@@ -378,7 +378,7 @@ final class ChainVerifier {
     private void keepAfter(long common, String finding) {
         String why =
                 ("it holds committed events after entry %d, which a majority of the voters lacks. %s It keeps its log, and serves "
-                                + "nothing. Keep its folder: it may be the only copy of acknowledged events. See docs/healing.md.")
+                                + "nothing. Keep its folder: it may be the only copy of acknowledged events. See docs/recovery.md.")
                         .formatted(common, finding);
         whyKept = why;
         incidents.report("This node is waiting: " + why);

@@ -64,7 +64,7 @@ public final class Promotion implements AutoCloseable {
         if (DataFolder.mayHaveHistory(folder)) {
             throw new StartupException(
                     folder
-                            + " belongs to a voter, and only a read replica's folder is promoted. To go on from a voter's, see docs/histories.md.");
+                            + " belongs to a voter, and only a read replica's folder is promoted. To go on from a voter's, see docs/recovery.md.");
         }
         return new Promotion(folder.toAbsolutePath(), ReplicaRecord.toPromote(folder));
     }

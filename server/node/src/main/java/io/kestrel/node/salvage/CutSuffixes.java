@@ -185,7 +185,7 @@ public final class CutSuffixes implements AutoCloseable {
 
     private String alarm(CutName name) {
         return ("This node held possibly committed entries that the cluster has lost, among %s. Clients may have been told of them. "
-                        + "Read them with `kestrel salvage %s`, and end this alarm by adding --clear. See docs/salvage.md.")
+                        + "Read them with `kestrel salvage %s`, and end this alarm by adding --clear. See docs/recovery.md.")
                 .formatted(name.contents(), name.in(folder));
     }
 }

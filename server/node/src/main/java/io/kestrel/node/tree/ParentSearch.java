@@ -151,7 +151,7 @@ final class ParentSearch implements AutoCloseable {
         boolean moved = search(everyLead(), Integer.MAX_VALUE);
         if (!moved && showsALoss instanceof Member voter) {
             behindArchive =
-                    "by the word of %s, the archive shows that this cluster has lost what it had committed. It serves again once it hears from a leader. See docs/archive.md."
+                    "by the word of %s, the archive shows that this cluster has lost what it had committed. It serves again once it hears from a leader. See docs/recovery.md."
                             .formatted(voter.id());
         }
         lookAtOtherHistories();
