@@ -182,7 +182,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 - Axon could miss one event of an entity that has over 512, and still append. A stream from `LATEST` could miss the
   caller's next append; opening one now waits for the head.
 - After a restore, a reset of an Axon processor no longer takes new events for replays. Tokens hold a time for that.
-  Axon 5.0.1 has no reset of its own, so [the guide](../docs/integrations.md) says how to do it in the token store.
+  Axon 5.0.1 has no reset of its own, so [the guide](../docs/compatibility.md#spring-boot-junit-and-axon) says how to do it in the token store.
   A reset from an earlier token, which has no time, fails and says what to do.
 - A leader whose commit thread had stalled could confirm a resend or an `abandon`, or call a key reused, for an append
   that never committed. After a failed hand-over it could answer Declined or Conflict from an old state. Every answer
@@ -401,7 +401,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 - **Clients for [Python](../clients/python/README.md) and [TypeScript](../clients/typescript/README.md).** One list of
   scenarios runs every client through kills, freezes and lost replies.
 - **[Read views](../docs/views.md)** keep tables in PostgreSQL or H2 up to date, exactly once.
-- **[A starter for Spring Boot](../docs/spring.md)** 3.5 and 4, and `kestrel-client-shaded`, which cannot clash with an
+- **[A starter for Spring Boot](../integrations/spring/README.md)** 3.5 and 4, and `kestrel-client-shaded`, which cannot clash with an
   application's libraries. `kestrel-junit` is shaded too.
 - The Java client has [events as records](../docs/client.md#events-as-records), facts with positions and times,
   `whenDeclined` and `async().follow`. A subscription has `next(timeout)` and `problem()`.
@@ -412,7 +412,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 - A release comes with [an ahead-of-time cache](../docs/operations.md#the-ahead-of-time-cache), which shortens a new leader's
   warm-up. On another JDK a node makes its own.
 - `./kestrel tickets` runs [an example application](../examples/stadium/README.md), and there is a recipe for
-  [forgetting a fan](../docs/forgetting.md).
+  [forgetting a fan](../docs/modelling.md#forgetting-a-person).
 - Over HTTP, `data` may be an object or a list. The gRPC server accepts `gzip`.
 - `./kestrel test --quick` runs only the tests that take seconds.
 - The benchmarks have `views`, `--rules`, `storm --returns`, `catchup --empty`, `history --aged`, and `overload --unary`
@@ -478,7 +478,7 @@ The changelog as it was written then, fix by fix. [The changelog](../CHANGELOG.m
 - [Backup and restore](../docs/operations.md#backups)
 - [Prometheus metrics, alerts and a console](../docs/monitoring.md)
 - [UmaDB's protocol and the DCB suite's routes](../docs/compatibility.md), gRPC health and reflection, and OpenAPI
-- [A JUnit extension and a storage engine for Axon](../docs/integrations.md)
+- [A JUnit extension and a storage engine for Axon](../docs/compatibility.md#spring-boot-junit-and-axon)
 - A release archive, and deployment files
 - `bench history`, `bench catchup`, `bench fleet`, `bench overload` and `torture --secure`
 

@@ -117,11 +117,11 @@ Its [one limit on calls in flight](client-path.md#one-limit-on-calls-in-flight) 
   imported events. `kestrel backup` takes no index. Index files that a voter was uploading when it left for good stay in the bucket. A small node's memory with the S3 library is unmeasured.
 - No fault run damages an entry on every voter on purpose.
 - The console explains an append only as of now, and no groups; the Java client and the command line cannot ask for that. It is tested in Chromium only.
-  [The recipe for forgetting](../docs/forgetting.md) reads a key from SQL for each field, has no key rotation, and is not used by the example's box office.
+  [The recipe for forgetting](../docs/modelling.md#forgetting-a-person) reads a key from SQL for each field, has no key rotation, and is not used by the example's box office.
 - [Compression](../docs/capacity.md#compression) has run on 4 GB a node. Its cost to the latency of appends has been measured in quiet times, and not in a rush on a disk that is nearly full. A node compresses one segment at a time. The console does not show when the disk will be full.
 - [The TypeScript client](../clients/typescript/README.md) is in no registry and has no licence field. Its throughput is unmeasured, and it is not in `torture`. It has no groups, flow control
   or admin calls, and uses a read replica only if it is given its address. With TLS to an IP address, grpc-js makes Node print a deprecation warning.
-- [The Spring Boot starter](../docs/spring.md) has no timers for calls and no metadata for editors, and JPA cannot join a view's transaction. Its tests run on SQLite and on Java 25 only, and none checks that the launcher's build fetches no Spring.
+- [The Spring Boot starter](../integrations/spring/README.md) has no timers for calls and no metadata for editors, and JPA cannot join a view's transaction. Its tests run on SQLite and on Java 25 only, and none checks that the launcher's build fetches no Spring.
   The shaded jars come with no sources, and are untried in a native image. Records cannot be migrated from an older shape, except by a mapper of your own.
 - [Read views](../docs/views.md) run on PostgreSQL and SQLite only, and are not in `torture`. Nobody takes over from a retry of a parked event that hangs, or from a statement that hangs inside SQLite.
   Each instance receives the whole query, and at the full rate `bench views` [falls behind](figures-at-the-fronts.md#scale), as PostgreSQL takes fewer events than arrive.
