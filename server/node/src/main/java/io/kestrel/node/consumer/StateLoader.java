@@ -53,7 +53,7 @@ final class StateLoader {
         /** Zero if it is not deferred. */
         long deferredFrom(String key);
 
-        MessageFinder.Found search(String key, long after, long through);
+        MessageFinder.Found search(String key, long after, long through, int mostEvents);
 
         /** The next messages. Null at the end of the log. */
         MessageFinder.@Nullable Found searchAfter(long frontier);
@@ -281,9 +281,11 @@ final class StateLoader {
             while (locked(() -> Optional.ofNullable(freed.poll())).orElse(null) instanceof String key) {
                 lend(List.of(key), lent, store);
                 change(() -> dispatcher.refillIfFree(key));
-                if (locked(() -> dispatcher.wantsRefill(key))) refill(key, lent, store);
-                if (store.isTimeUp() || lent.size() > MOST_LENT_FREED_KEYS || !locked(dispatcher::hasRoomToRefill))
-                    break;
+                do {
+                    if (locked(() -> dispatcher.wantsRefill(key))) refill(key, lent, store);
+                    if (store.isTimeUp() || lent.size() > MOST_LENT_FREED_KEYS || !locked(dispatcher::hasRoomToRefill))
+                        return true;
+                } while (locked(() -> dispatcher.wantsRefill(key)));
             }
             return true;
         } finally {
@@ -312,10 +314,16 @@ final class StateLoader {
         return !isHeld;
     }
 
+    /** The key's next few deferred messages. */
+    MessageFinder.Found findDeferred(String key, Store store) {
+        return store.search(
+                key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier(), locked(() -> dispatcher.refillSize(key)));
+    }
+
     /** @param lent the keys of which the dispatcher knows better than the index */
     private void refill(String key, Set<String> lent, Store store) {
         if (!mayRefill(key, store)) return;
-        MessageFinder.Found found = store.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
+        MessageFinder.Found found = findDeferred(key, store);
         if (!found.messages().isEmpty() && awaitsAnotherKey(found.messages().getFirst(), key, lent, store)) {
             MessageOutline first = found.messages().getFirst();
             change(() -> dispatcher.refill(key, List.of(first), first.last()));

@@ -72,6 +72,10 @@ final class DispatcherSimulation {
     boolean hasSlowReads;
     /** One by one. */
     long deferralsRead;
+    /** For deferred messages. */
+    long searches;
+    /** What those have read. */
+    long messagesSearched;
 
     Dispatcher dispatcher;
 
@@ -176,14 +180,17 @@ final class DispatcherSimulation {
         }
 
         @Override
-        public MessageFinder.Found search(String key, long after, long through) {
+        public MessageFinder.Found search(String key, long after, long through, int mostEvents) {
+            int limit = Math.min(most, mostEvents);
             var found = log.tailMap(after + 1).values().stream()
                     .takeWhile(message -> message.first() <= through)
                     .filter(message -> message.orderKeys().contains(key))
-                    .limit(most)
+                    .limit(limit)
                     .toList();
+            searches++;
+            messagesSearched += found.size();
             return new MessageFinder.Found(
-                    found, found.size() < most ? through : found.getLast().last());
+                    found, found.size() < limit ? through : found.getLast().last());
         }
 
         @Override
@@ -219,7 +226,7 @@ final class DispatcherSimulation {
         isLoading = loader.step(stored);
         if (loader.isDone()) dispatcher.unclog();
         if (dispatcher.keyToRefill() instanceof String key && loader.mayRefill(key, stored)) {
-            var found = stored.search(key, dispatcher.deferredFrom(key) - 1, dispatcher.frontier());
+            var found = loader.findDeferred(key, stored);
             dispatcher.refill(key, found.messages(), found.searchedThrough());
         }
         if (dispatcher.wantsMore()) {
