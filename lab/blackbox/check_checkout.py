@@ -78,7 +78,7 @@ def may_be_declined(c, promised, held_at, due):
     return bool(tags) and not all(c.passes(RULES["one-a-hold"], promised["events"], p) for p in [since, *c.matching({"items": tags}, since, c.end)])
 
 
-def follow_ups(c, facts):
+def ends_of_follow_ups(c, facts):
     ended = collections.Counter(pending=0, committed=0, dropped=0, declined=0)
     for member, positions, answers in appends(c):
         if not (promised := member.get("followUp")):
@@ -108,6 +108,11 @@ def follow_ups(c, facts):
             c.bad("P183 a follow-up fired although `unless` had matched", member, cancelled, fired)
         if not c.passes(RULES["one-a-hold"], promised["events"], fired[0] - 1):
             c.bad("P183 a follow-up broke a rule", member, fired)
+    return ended
+
+
+def follow_ups(c, facts):
+    ended = ends_of_follow_ups(c, facts)
     for said in c.by["followUps"] or [{}]:
         if any(said.get(end) != n for end, n in ended.items()):
             c.bad("P182 the status miscounts follow-ups", dict(ended), said)
