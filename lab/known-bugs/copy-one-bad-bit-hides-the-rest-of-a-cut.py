@@ -1,4 +1,4 @@
-"""If something in a copy in `cut/` is damaged, `kestrel salvage` prints all the rest (docs/salvage.md).
+"""If something in a copy in `cut/` is damaged, `kestrel salvage` prints all the rest (docs/recovery.md).
 
 A leader writes an append only once a second voter has checked it. So this cluster has five, and one follower outlives the
 majority. That is frozen, and not killed, so that the leader does not learn of it before its time. The leader copies its uncommitted

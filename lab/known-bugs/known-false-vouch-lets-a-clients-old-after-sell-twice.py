@@ -1,5 +1,5 @@
 """Two conflicting appends never both succeed. A vouch begins a new history, "so that nodes and clients do not take old positions for
-new ones" (docs/guarantees.md: promises 2 and 8). Positions mean the same in both only up to `sharedThrough` (docs/histories.md).
+new ones" (docs/guarantees.md: promises 2 and 8). Positions mean the same in both only up to `sharedThrough` (docs/recovery.md).
 
 The leader writes Ann's order for three seats at positions 2 to 4, and the power fails before any other voter has it. Snapshots are
 taken. The other two go on, and commit other events at 2 to 4. A client in each language reads one of Ann's seats: it is free, as of

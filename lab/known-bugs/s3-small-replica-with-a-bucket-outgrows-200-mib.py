@@ -1,5 +1,5 @@
 """The flags that `up` gives a replica keep it within 200 MiB, at a few thousand appends a second. A fleet of small replicas is to be
-given the archive (docs/replicas.md). Needs a checkout, for `kestrel bench`.
+given the archive (docs/membership.md). Needs a checkout, for `kestrel bench`.
 
 The replica of `kestrel up` is started again with --keep-local, and the archive is a bucket. The on-sale runs at 2,000 appends a second
 for about 70 seconds. Four readers then read old events from the replica for 30 seconds. Its resident memory must never pass 200 MiB.
