@@ -98,7 +98,8 @@ record FrontEpisodes(
         episode.healAll(dice);
     }
 
-    void hasAWrongIndex(Episode episode) {
+    /** Returns whether the leader was judged, which it is not if the leadership has moved meanwhile. */
+    boolean hasAWrongIndex(Episode episode) {
         try (Lull _ = workload.lull()) {
             List<Machine> voters = choice.leaderFirst();
             Machine leader = voters.getFirst();
@@ -121,12 +122,14 @@ record FrontEpisodes(
                         .sellTwice(WrongIndex.TAG_PREFIX, FEW_SEATS, leader.id(), awaitIndex, front.id(), dice.split());
                 return hasFenced(leader, front);
             });
-            if (front.met(Ailment.WRONG_INDEX) && leads(leader))
+            boolean isJudged = front.met(Ailment.WRONG_INDEX) && leads(leader);
+            if (isJudged)
                 history.observe(
                         Promise.DAMAGE_IS_REPAIRED,
                         hasFenced(leader, front),
                         leader + " did not fence " + front + ", whose index is wrong");
             episode.healAll(dice);
+            return isJudged;
         }
     }
 

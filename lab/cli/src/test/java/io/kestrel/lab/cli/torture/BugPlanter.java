@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.lab.torture.machine.Hardware;
 import io.kestrel.node.read.FreshHead;
 import io.kestrel.sequencer.FindingsDigest;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A Java agent that plants a {@link Bug} in a node as its classes load, so that the server needs no switch for it. */
@@ -41,6 +43,8 @@ public final class BugPlanter implements ClassFileTransformer {
     private static final Duration STALL = Duration.ofSeconds(6);
 
     private static final AtomicBoolean STALLED = new AtomicBoolean();
+
+    private static final String MARK_PROPERTY = "kestrel.planted.mark";
 
     /** No {@link Bug}, since it breaks no promise. */
     private static final Bug.Change GIVES_NO_FILES = new Bug.Replaced("node.copy.FileService", "range", "unreadable");
@@ -61,6 +65,11 @@ public final class BugPlanter implements ClassFileTransformer {
         return agentIn(folder) + "=" + bug;
     }
 
+    /** The JVM flag with which a node makes this file whenever it runs the bug's first change. */
+    static String flagForMarking(Path mark) {
+        return "-D" + MARK_PROPERTY + "=" + mark;
+    }
+
     /** The jar holds only a manifest, since nodes share this class path. */
     private static String agentIn(Path folder) throws IOException {
         var manifest = new Manifest();
@@ -74,6 +83,7 @@ public final class BugPlanter implements ClassFileTransformer {
     /** Fails if the store has changed so that the bug could not be planted, which would look like a blind checker. */
     static void requireSoil(Bug bug) throws ClassNotFoundException {
         requireSoil(bug.changes);
+        requireSoil(marked(bug));
     }
 
     static void requireSoil(List<Bug.Change> changes) throws ClassNotFoundException {
@@ -89,7 +99,17 @@ public final class BugPlanter implements ClassFileTransformer {
     }
 
     public static void premain(@Nullable String bug, Instrumentation jvm) {
-        jvm.addTransformer(new BugPlanter(bug == null ? List.of(GIVES_NO_FILES) : Bug.valueOf(bug).changes));
+        List<Bug.Change> changes;
+        if (bug == null) changes = List.of(GIVES_NO_FILES);
+        else if (System.getProperty(MARK_PROPERTY) == null) changes = Bug.valueOf(bug).changes;
+        else changes = marked(Bug.valueOf(bug));
+        jvm.addTransformer(new BugPlanter(changes));
+    }
+
+    private static List<Bug.Change> marked(Bug bug) {
+        Bug.Change mistake = bug.changes.getFirst();
+        return Stream.concat(bug.changes.stream(), Stream.of(new Bug.Marked(mistake.type(), mistake.method())))
+                .toList();
     }
 
     @Override
@@ -139,12 +159,8 @@ public final class BugPlanter implements ClassFileTransformer {
                                                 type.thisClass().asSymbol(), preceded.by(), ConstantDescs.MTD_void));
                     case Bug.Filtered filtered -> filter(type, filtered);
                     case Bug.Repeated _ -> repeat(type, change);
-                    case Bug.Stalled _ ->
-                        precede(
-                                type,
-                                change,
-                                code -> code.invokestatic(
-                                        ClassDesc.of(BugPlanter.class.getName()), "stallOnce", ConstantDescs.MTD_void));
+                    case Bug.Stalled _ -> precedeByOwn(type, change, "stallOnce");
+                    case Bug.Marked _ -> precedeByOwn(type, change, "mark");
                 };
             }
         }
@@ -170,6 +186,18 @@ public final class BugPlanter implements ClassFileTransformer {
 
     public static void stallOnce() throws InterruptedException {
         if (!STALLED.getAndSet(true)) Thread.sleep(STALL);
+    }
+
+    /** Not through a channel, which an interrupt of the node's thread would close. */
+    public static void mark() throws IOException {
+        var _ = new File(System.getProperty(MARK_PROPERTY)).createNewFile();
+    }
+
+    private static byte[] precedeByOwn(ClassModel type, Bug.Change change, String method) {
+        return precede(
+                type,
+                change,
+                code -> code.invokestatic(ClassDesc.of(BugPlanter.class.getName()), method, ConstantDescs.MTD_void));
     }
 
     private static byte[] rewrite(ClassModel type, Bug.Change change, BiConsumer<CodeBuilder, ClassDesc> body) {

@@ -23,7 +23,7 @@ class PlantedPauseTest {
     @Test
     void theRunCatchesALateElection(@TempDir Path folder) throws IOException, ClassNotFoundException {
         int cores = Math.min(Runtime.getRuntime().availableProcessors(), CORES_FOR_THE_FULL_RATE);
-        PlantedBugTest.assertIsCaught(
-                Bug.valueOf(NAME), folder, PlantedBugTest.RATE * cores / CORES_FOR_THE_FULL_RATE, LENGTH);
+        PlantedRound.assertIsCaught(
+                Bug.valueOf(NAME), folder, PlantedRound.RATE * cores / CORES_FOR_THE_FULL_RATE, LENGTH);
     }
 }

@@ -15,11 +15,11 @@ class PlantedRaces {
 
     @Test
     void theRunCatchesAnEndedEpochThatDeclines(@TempDir Path folder) throws IOException, ClassNotFoundException {
-        PlantedBugTest.assertIsCaught(Bug.ENDED_EPOCH_DECLINES, folder);
+        PlantedRound.assertIsCaught(Bug.ENDED_EPOCH_DECLINES, folder);
     }
 
     @Test
     void theRunCatchesAnEndedEpochThatKnowsALostKey(@TempDir Path folder) throws IOException, ClassNotFoundException {
-        PlantedBugTest.assertIsCaught(Bug.ENDED_EPOCH_KNOWS_A_LOST_KEY, folder);
+        PlantedRound.assertIsCaught(Bug.ENDED_EPOCH_KNOWS_A_LOST_KEY, folder);
     }
 }

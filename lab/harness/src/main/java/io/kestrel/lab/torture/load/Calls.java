@@ -187,20 +187,22 @@ final class Calls {
 
     /** Returns whether it was answered. */
     boolean lookUp(Door door, String key, Consistency consistency) {
+        return find(door, key, consistency).isPresent();
+    }
+
+    Optional<KeyLookup> find(Door door, String key, Consistency consistency) {
         var question = new Fact.Question(true, Facts.reach(consistency));
-        Optional<KeyLookup> answer =
-                ask(door, question, () -> door.lookUp(key, consistency, TIMEOUT), (call, result) -> {
-                    AppendResult.Committed found = result.committed();
-                    history.record(new Fact.LookUp(
-                            call,
-                            question.reach(),
-                            key,
-                            result.head().value(),
-                            found == null ? 0 : found.first().value(),
-                            found == null ? 0 : found.last().value(),
-                            result.declined() == null ? null : Facts.ground(result.declined())));
-                });
-        return answer.isPresent();
+        return ask(door, question, () -> door.lookUp(key, consistency, TIMEOUT), (call, result) -> {
+            AppendResult.Committed found = result.committed();
+            history.record(new Fact.LookUp(
+                    call,
+                    question.reach(),
+                    key,
+                    result.head().value(),
+                    found == null ? 0 : found.first().value(),
+                    found == null ? 0 : found.last().value(),
+                    result.declined() == null ? null : Facts.ground(result.declined())));
+        });
     }
 
     /** One attempt, through any door. */
