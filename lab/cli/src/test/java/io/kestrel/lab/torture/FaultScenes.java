@@ -2,21 +2,31 @@ package io.kestrel.lab.torture;
 
 import io.kestrel.cli.local.Folders;
 import io.kestrel.disks.PowerCut;
+import io.kestrel.lab.check.Fact;
 import io.kestrel.lab.torture.load.Cast;
 import io.kestrel.lab.torture.load.Dice;
 import io.kestrel.lab.torture.load.Patience;
 import io.kestrel.lab.torture.machine.Controls.Ailment;
 import io.kestrel.lab.torture.machine.Machine;
 import io.kestrel.lab.torture.machine.ThreadStall;
+import io.kestrel.model.Clause;
+import io.kestrel.model.Query;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The scenes in which a machine or the network fails. */
 final class FaultScenes {
     /** More than the leader resolves again by itself when their findings are too old. */
     private static final int SEATS = 100;
+
+    private static final Duration PROMISED_PAUSE = Duration.ofSeconds(2);
+
+    /** One is enough, unless something kept a voter from a core during it, which the checker excuses. */
+    private static final int LONG_PAUSES = 5;
 
     private final Stage stage;
     private final Rig rig;
@@ -83,6 +93,29 @@ final class FaultScenes {
         stage.reach(() -> stage.await("one leader has seen the whole episode", () -> {
             stage.startAll();
             return fronts.hasAWrongIndex(new Episode(rig, stage.history, _ -> {}, _ -> {})) && stage.isReached();
+        }));
+        stage.startAll();
+        stage.workload.settle(Stage.PATIENCE);
+    }
+
+    /** Each new leader is cut off in turn. There is no load that could keep the voters from their cores. */
+    void leaderCutOff() {
+        Clause unsold = Clause.noneEver(Query.tagged("seat:unsold"));
+        var longPauses = new AtomicInteger();
+        stage.reach(() -> stage.awaitTheBug("several elections have been late", () -> {
+            stage.startAll();
+            rig.machines().forEach(voter -> cast.sell(voter.id()));
+            List<Machine> leader = leaderFirst().subList(0, 1);
+            List<String> others = rig.allBut(leader).stream().map(Machine::id).toList();
+            var episode = new Episode(rig, stage.history, _ -> {}, _ -> {});
+            episode.add(Fault.LEADER_ISOLATED, new NetworkFaults(rig, dice).split(leader));
+            long since = stage.history.now();
+            stage.workload.probes().sellThrough(others, unsold, Stage.PATIENCE, dice.split());
+            Fact.HealthyMajority span = episode.healthyMajority(since);
+            stage.history.record(span);
+            episode.healAll(dice);
+            boolean isLong = span.until() - since > TimeUnit.MICROSECONDS.convert(PROMISED_PAUSE);
+            return isLong && longPauses.incrementAndGet() == LONG_PAUSES;
         }));
         stage.startAll();
         stage.workload.settle(Stage.PATIENCE);

@@ -31,6 +31,7 @@ public enum Scene {
     FRESH_READ_FROM_A_LAGGARD(3, stage -> new FaultScenes(stage).freshReadFromALaggard()),
     RIVALS_THROUGH_A_LAGGARD(3, stage -> new FaultScenes(stage).rivalsThroughALaggard()),
     FRONT_WITH_A_WRONG_INDEX(3, stage -> new FaultScenes(stage).frontWithAWrongIndex()),
+    LEADER_CUT_OFF(3, stage -> new FaultScenes(stage).leaderCutOff()),
     LAGGARD_MEETS_AN_EMPTY_DISK(3, stage -> new FaultScenes(stage).laggardMeetsAnEmptyDisk());
 
     public final int voters;

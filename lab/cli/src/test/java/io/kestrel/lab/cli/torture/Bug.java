@@ -164,8 +164,9 @@ enum Bug {
             Fault.DELAY,
             Promise.ANSWERED_IN_TIME,
             new Stalled("gateway.http.StoreRoutes", "group")),
-    /** Only the backstop of JRaft elects then, after 1.8 to 5.4 s. That is mostly too late, and yet soon enough for promise 10. */
+    /** The followers then elect only once their links to the leader have been silent for two seconds, which is just too late. */
     ELECTS_LATE(
+            Scene.LEADER_CUT_OFF,
             Fault.LEADER_ISOLATED,
             Promise.HEALTHY_MAJORITY_SERVES,
             new Gutted("consensus.core.Environment", "electionTimeoutNanos", 12_000_000_000L)),

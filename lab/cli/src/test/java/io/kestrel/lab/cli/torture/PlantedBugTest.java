@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class PlantedBugTest {
     /** A sound store breaks these too if other tests starve it, so {@link ShortTortureTest} holds it to them. */
-    private static final Set<Promise> HELD_TO_THE_CLOCK = Set.of(Promise.ANSWERED_IN_TIME, Promise.DAMAGE_IS_REPAIRED);
+    private static final Set<Promise> HELD_TO_THE_CLOCK =
+            Set.of(Promise.ANSWERED_IN_TIME, Promise.DAMAGE_IS_REPAIRED, Promise.HEALTHY_MAJORITY_SERVES);
 
     // Tells whether the fault run's random load still meets each bug. Off because that takes five times the processor
     // time, and
@@ -41,6 +42,10 @@ class PlantedBugTest {
             mode = EnumSource.Mode.MATCH_NONE,
             names = {PlantedRaces.NAMES, PlantedPauseTest.NAME})
     void theCheckerCatches(Bug bug) throws IOException, ClassNotFoundException {
+        assertIsCaught(bug, folder);
+    }
+
+    static void assertIsCaught(Bug bug, Path folder) throws IOException, ClassNotFoundException {
         if (UNDER_LOAD) {
             PlantedRound.assertIsCaught(bug, folder);
             return;

@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A round of the fault run, with a fresh seed, on a store that has a bug. */
 final class PlantedRound {
-    static final int RATE = 300;
+    private static final int RATE = 300;
 
     /** A fault that strikes a cluster with nothing to lose brings out no bug. */
     private static final int APPENDS_BEFORE_FAULTS = 100;
@@ -24,21 +24,16 @@ final class PlantedRound {
     private PlantedRound() {}
 
     static void assertIsCaught(Bug bug, Path folder) throws IOException, ClassNotFoundException {
-        assertIsCaught(bug, folder, RATE, LENGTH);
-    }
-
-    static void assertIsCaught(Bug bug, Path folder, int rate, Duration length)
-            throws IOException, ClassNotFoundException {
         BugPlanter.requireSoil(bug);
         long seed = Long.getLong("seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
         var options = new TortureOptions(
                 folder,
-                length,
+                LENGTH,
                 seed,
                 3,
                 0,
                 false,
-                rate,
+                RATE,
                 Set.of(bug.broughtOutBy),
                 TorturedNode.class.getName(),
                 List.of(BugPlanter.flagFor(bug, folder)),
@@ -47,7 +42,7 @@ final class PlantedRound {
         Verdict verdict = Torture.run(options, APPENDS_BEFORE_FAULTS, _ -> {});
 
         // A small number warns of a miss to come.
-        System.out.printf("%s at rate %d, seed %d: %d violations%n", bug, rate, seed, verdict.violationsOf(bug.breaks));
+        System.out.printf("%s at rate %d, seed %d: %d violations%n", bug, RATE, seed, verdict.violationsOf(bug.breaks));
         assertThat(verdict.broken())
                 .as(
                         "%s should break %s, but seed %d broke %s:%n%s",
