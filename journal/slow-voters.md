@@ -61,3 +61,27 @@ and now goes to another zone only if that is within 10 ms.
 ## Left out
 
 Read replicas are not compared. With two slow voters of three, or one slow and one dead, nobody is named, since each commit needs a slow one whoever leads. A slow read of the index is no part of the comparison.
+
+## A stop that falls into a collection
+
+In [a fault run](check-of-the-path.md#the-same-seeds-with-more-cores), a leader that was stopped for 342 ms of every 442 was left only after 14.4 s. The simulation took under four, since it had no
+garbage collector. A voter whose collector had stopped it for a tenth of the last three seconds was not judged by its processor. But the collector is timed by the clock, so **one stop that began
+inside a collection counted as the collector's, and excused all others for three or four seconds.** A node's log showed that: its collector's time jumped from 88 to 440 ms, and it gave way as that
+reading aged out. The failed run's record is gone, so that this was its cause is likely, and not shown.
+
+Now the collector's time is taken off each single stop, for the best second, by which a voter is found slow. The worst second keeps it, since that excuses other waits. The tenth is gone. So a
+collector can no longer add to a finding at all, and no longer hides stops that would be enough without it.
+
+[A driver](paths/slow-voters/Stops.java) stops the leader of three in that way, on four cores of a busy machine. A smaller young generation makes collections more frequent.
+
+| The collector's share of the time | Seconds until another led and named it |
+|---|---|
+| 0.4%, before | 2.4 to 2.6 in eight trials |
+| 3%, before | 2.3 to 2.6 in seven, and 6.0 |
+| 5%, before | 2.3 to 2.6 in four; 11.4, 15.2, 27.2, and not within 60 |
+| 5%, now | 2.3 to 2.9 in ten |
+
+The fault run's nodes have 2% at 400 appends a second, and it runs at 1,000. Excusing a voter only if collections caused half of its waits was rejected on paper: one foreign stop would
+then unseat a leader that only its collector slows.
+
+**Left:** those nodes are told that they have two cores, and use more. One that takes over 1.2 although it is stopped counts as busy, as under a quota that its own work fills.

@@ -13,10 +13,7 @@ final class OwnLoad {
     private static final long SPAN_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final double BUSY_SHARE = 0.6;
 
-    /** Pauses of less than this share of the time cannot make a processor look slow. */
-    private static final double PAUSED_SHARE = 0.1;
-
-    private record Reading(long atNanos, long cpuNanos, long pausedNanos) {}
+    private record Reading(long atNanos, long cpuNanos) {}
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final int processors = Runtime.getRuntime().availableProcessors();
@@ -24,17 +21,22 @@ final class OwnLoad {
             .filter(collector -> !collector.getName().endsWith("Cycles"))
             .toList();
     private final Deque<Reading> readings = new ArrayDeque<>();
+    private long pausedMillis;
 
     /** Over the last few seconds. Ask a few times a second. */
     boolean isBusy(long nowNanos) {
-        long pausedMillis = pauses.stream()
-                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                .sum();
-        var now = new Reading(nowNanos, system.getProcessCpuTime(), TimeUnit.MILLISECONDS.toNanos(pausedMillis));
+        var now = new Reading(nowNanos, system.getProcessCpuTime());
         readings.add(now);
         Reading first = nowNanos - readings.getFirst().atNanos > SPAN_NANOS ? readings.remove() : readings.getFirst();
         long spanNanos = nowNanos - first.atNanos;
-        return now.cpuNanos - first.cpuNanos > BUSY_SHARE * processors * spanNanos
-                || now.pausedNanos - first.pausedNanos > PAUSED_SHARE * spanNanos;
+        return now.cpuNanos - first.cpuNanos > BUSY_SHARE * processors * spanNanos;
+    }
+
+    /** For how long the garbage collector has stopped the process since the last call. */
+    long takeCollectorNanos() {
+        long beforeMillis = pausedMillis;
+        pausedMillis = 0;
+        for (GarbageCollectorMXBean collector : pauses) pausedMillis += collector.getCollectionTime();
+        return TimeUnit.MILLISECONDS.toNanos(pausedMillis - beforeMillis);
     }
 }

@@ -72,7 +72,8 @@ final class VitalsExchange {
             latest.compute(answer.peer, (_, _) -> answer.vitals);
         }
         long nowNanos = System.nanoTime();
-        if (meter.tick(nowNanos, lateNanos, raft.lastIndex(), raft.syncedIndex())) review(raft, leader, nowNanos);
+        if (meter.tick(nowNanos, lateNanos, load.takeCollectorNanos(), raft.lastIndex(), raft.syncedIndex()))
+            review(raft, leader, nowNanos);
         for (String voter : voters) {
             if (!voter.equals(context.id())
                     && context.addressOf(voter) instanceof String address

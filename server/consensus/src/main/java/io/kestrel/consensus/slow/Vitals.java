@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a voter has measured of itself.
  *
- * @param processor how long work waits before a thread can run
+ * @param processor how long work waits before a thread can run. The best second, by which a voter is found slow, leaves out the stops
+ *     of its garbage collector, since those come with the load. The worst, which excuses other waits, has them.
  * @param disk how long entries that are not yet synced have waited, behind earlier ones too
  * @param links by peer, without those that have failed to answer in the last three seconds
- * @param busy whether its own work, or its garbage collector, explains the waits for its processor
+ * @param busy whether its own work explains the waits for its processor
  * @param gaveWayFor why it has just been due to give up the lead. The others may be a moment behind, and never find that themselves.
  */
 public record Vitals(

@@ -37,6 +37,7 @@ public final class VitalsMeter {
     }
 
     private final RecentWaits processor = new RecentWaits();
+    private final RecentWaits processorBesideCollector = new RecentWaits();
     private final RecentWaits disk = new RecentWaits();
     private final Deque<Appended> unsynced = new ArrayDeque<>();
     private final Map<String, Probes> links = new TreeMap<>();
@@ -56,17 +57,17 @@ public final class VitalsMeter {
      * Call it every few milliseconds. Returns whether the vitals have changed.
      *
      * @param lateNanos by how much the caller has overslept
+     * @param collectorNanos for how long the garbage collector has stopped the process since the last tick
      */
-    public boolean tick(long nowNanos, long lateNanos, long lastIndex, long syncedIndex) {
+    public boolean tick(long nowNanos, long lateNanos, long collectorNanos, long lastIndex, long syncedIndex) {
         long elapsedNanos = nowNanos - tickNanos;
         tickNanos = nowNanos;
         if (elapsedNanos > SILENCE_NANOS) {
             forgetAll(nowNanos);
             return true;
         }
-        // Work that comes during a stop waits for half of it, on average.
-        processor.add(lateNanos / 2, lateNanos);
-        processor.add(0, Math.max(0, elapsedNanos - lateNanos));
+        addStop(processor, lateNanos, elapsedNanos);
+        addStop(processorBesideCollector, Math.max(0, lateNanos - collectorNanos), elapsedNanos);
         watchDisk(nowNanos, elapsedNanos, lastIndex, syncedIndex);
         for (Probes link : links.values()) {
             if (link.underWay && nowNanos - link.sentNanos > SILENCE_NANOS) link.answers = false;
@@ -74,6 +75,12 @@ public final class VitalsMeter {
         boolean changed = nowNanos >= sliceEndNanos;
         for (; nowNanos >= sliceEndNanos; sliceEndNanos += RecentWaits.SLICE_NANOS) endSlice();
         return changed;
+    }
+
+    /** Work that comes during a stop waits for half of it, on average. */
+    private static void addStop(RecentWaits waits, long stopNanos, long elapsedNanos) {
+        waits.add(stopNanos / 2, stopNanos);
+        waits.add(0, Math.max(0, elapsedNanos - stopNanos));
     }
 
     private void watchDisk(long nowNanos, long elapsedNanos, long index, long syncedIndex) {
@@ -93,6 +100,7 @@ public final class VitalsMeter {
 
     private void endSlice() {
         processor.endSlice();
+        processorBesideCollector.endSlice();
         disk.endSlice();
         for (Probes link : links.values()) {
             if (link.answers) link.roundTrips.endSlice();
@@ -102,6 +110,7 @@ public final class VitalsMeter {
 
     private void forgetAll(long nowNanos) {
         processor.clear();
+        processorBesideCollector.clear();
         disk.clear();
         unsynced.clear();
         links.values().forEach(link -> link.roundTrips.clear());
@@ -162,8 +171,10 @@ public final class VitalsMeter {
 
     /** Null during the first three seconds, also after a pause. */
     public @Nullable Vitals vitals(boolean busy, @Nullable SlowPart gaveWayFor) {
-        if (!(processor.range() instanceof WaitRange processorWaits) || !(disk.range() instanceof WaitRange diskWaits))
-            return null;
+        if (!(processor.range() instanceof WaitRange allStops)
+                || !(processorBesideCollector.range() instanceof WaitRange otherStops)
+                || !(disk.range() instanceof WaitRange diskWaits)) return null;
+        var processorWaits = new WaitRange(otherStops.bestMicros(), allStops.worstMicros());
         Map<String, Vitals.RoundTrip> roundTrips = new TreeMap<>();
         links.forEach((peer, link) -> {
             if (link.roundTrips.range() instanceof WaitRange recent)

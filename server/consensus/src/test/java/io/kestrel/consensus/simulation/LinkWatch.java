@@ -31,7 +31,7 @@ final class LinkWatch {
     void tick() {
         long nowNanos = cluster.time.nowNanos();
         List<String> voters = process.raft.voters().current();
-        if (meter.tick(nowNanos, 0, 0, 0)) {
+        if (meter.tick(nowNanos, 0, 0, 0, 0)) {
             own = meter.vitals(false, slowVoters.gaveWayFor(nowNanos));
             latest.compute(process.machine.id, (_, _) -> own);
             latest.keySet().retainAll(voters);

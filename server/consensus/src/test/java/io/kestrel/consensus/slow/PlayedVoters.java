@@ -33,6 +33,9 @@ final class PlayedVoters {
         /** When a thread that is due at the given time gets to run. */
         LongUnaryOperator runsAt = due -> due;
 
+        /** How much of a stop of the given length its garbage collector claims. */
+        LongUnaryOperator collected = _ -> 0;
+
         LongSupplier sync = () -> 1;
 
         /** Added to each round trip from and to it. */
@@ -87,7 +90,8 @@ final class PlayedVoters {
                 latest.compute(arrival.peer, (_, _) -> arrival.vitals);
                 return true;
             });
-            if (meter.tick(now * MILLI, (now - due) * MILLI, lastIndex, synced)) review();
+            long late = now - due;
+            if (meter.tick(now * MILLI, late * MILLI, collected.applyAsLong(late) * MILLI, lastIndex, synced)) review();
             for (Machine other : all) {
                 if (other.equals(this) || !meter.beginsProbe(other.id, now * MILLI)) continue;
                 long answered = other.runsAt.applyAsLong(now + delay.getAsLong() + other.delay.getAsLong());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.slow.PlayedVoters.Machine;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,30 @@ class SlowVotersTest {
 
         leader.sync = () -> 500;
         assertThat(voters.until(MINUTE, () -> !leader.leads())).isLessThan(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {250, 500, 1000})
+    void aLeaderThatItsCollectorStopsStaysThoughSomethingElseStopsItNowAndThen(long everyMillis) {
+        PlayedVoters voters = warm(3, 1);
+        Machine leader = voters.leader;
+        leader.stopFor(200, everyMillis);
+        leader.collected = late -> voters.now % 10_000 < 1000 ? 0 : late;
+        voters.run(MINUTE);
+        assertThat(voters.named).isFalse();
+    }
+
+    /** A stop that falls into a collection looks like a long collection. */
+    @Test
+    void aCollectionNowAndThenDoesNotExcuseALeadersOtherStops() {
+        for (int seed = 0; seed < 20; seed++) {
+            PlayedVoters voters = warm(seed % 2 == 0 ? 3 : 5, seed);
+            Machine sick = voters.leader;
+            var stops = new AtomicInteger(seed);
+            sick.stopFor(342, 442);
+            sick.collected = late -> late > 0 && stops.incrementAndGet() % 5 == 0 ? late : 0;
+            assertThat(voters.until(MINUTE, () -> !sick.leads())).isLessThan(4000);
+        }
     }
 
     @Test
