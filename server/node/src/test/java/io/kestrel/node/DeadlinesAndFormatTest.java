@@ -65,6 +65,31 @@ class DeadlinesAndFormatTest {
     }
 
     @Test
+    void anAppendThatIsSentAfterItsDeadlineDoesNotGetTheTimestampOfAStalledRound() {
+        try (ScriptedNode node = new ScriptedNode(folder).committingAtOnce()) {
+            var stalled = new CompletableFuture<Instant>();
+            var roundGoesOn = new CompletableFuture<Boolean>();
+            node.whenARoundReadsTheClock = () -> {
+                stalled.complete(Instant.now());
+                roundGoesOn.join();
+            };
+            var first =
+                    node.send(Append.of(Event.of("Paid")).notAfter(Instant.now().plusSeconds(3600)));
+            Instant deadline = stalled.join().plusMillis(20);
+            ScriptedNode.await(() -> Instant.now().isAfter(deadline.plusMillis(20)));
+
+            var late = node.send(Append.of(Event.of("Paid")).notAfter(deadline));
+            ScriptedNode.await(node.consensus::hasAppendsWaiting);
+            roundGoesOn.complete(true);
+
+            assertThat(first.join()).isInstanceOf(Committed.class);
+            assertThat(late.join())
+                    .isInstanceOfSatisfying(
+                            Declined.class, no -> assertThat(no.reason()).isInstanceOf(PastDeadline.class));
+        }
+    }
+
+    @Test
     void inAnOlderFormatANodeServesNothingSaysWhyAndLeavesTheKeysFree() {
         List<Append> appends = List.of(
                 Append.of(Event.of("Sold")),

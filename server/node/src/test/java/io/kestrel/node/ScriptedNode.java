@@ -69,8 +69,9 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     private Instant wallTime() {
+        Instant now = Instant.now();
         if (Thread.currentThread().getName().equals("kestrel-commit")) whenARoundReadsTheClock.run();
-        return Instant.now();
+        return now;
     }
 
     ScriptedNode committingAtOnce() {

@@ -103,6 +103,7 @@ final class CommitLoop implements AutoCloseable {
     private long dueNanos;
     private long eventlessDueNanos;
     private long draftMillis = NOT_FIXED;
+    private long draftFixedNanos;
     private boolean arePicksNext;
     /** Weak, since a follower has no use for its sequencer. */
     private WeakReference<@Nullable Epoch> sequenced = new WeakReference<>(null);
@@ -261,6 +262,10 @@ final class CommitLoop implements AutoCloseable {
                 && draft.sizeBytes() < mostDraftBytes
                 && (bytes < SMALL_BATCH_BYTES || sequencer.hasRoom())
                 && takeNext(sequencer) instanceof PendingAppend pending) {
+            if (cameTooLateForTheTimestamp(pending)) {
+                inbox.putBack(pending);
+                break;
+            }
             bytes += pending.weightBytes;
             if (pending.isAnswered() || (!pending.hasPassedOrderGate && order.holds(pending))) continue;
             if (pending.weightBytes >= HUGE_APPEND_BYTES) sequencingHugeAppend = true;
@@ -329,8 +334,22 @@ final class CommitLoop implements AutoCloseable {
 
     /** The timestamp of the batch that is being gathered. It is fixed when it is first needed, so that deadlines are judged by it. */
     private long draftMillis(Epoch epoch) {
-        if (draftMillis == NOT_FIXED) draftMillis = Math.max(clock.millis(), epoch.tip.timestampMillis());
+        if (draftMillis == NOT_FIXED) {
+            draftFixedNanos = env.nanoTime();
+            draftMillis = Math.max(clock.millis(), epoch.tip.timestampMillis());
+        }
         return draftMillis;
+    }
+
+    /**
+     * Deadlines are judged by the timestamp, and at entry format 5 delays begin at it. So it may be older than such an append only
+     * by the time for which a batch gathers, however long this thread has stalled.
+     */
+    private boolean cameTooLateForTheTimestamp(PendingAppend pending) {
+        return draftMillis != NOT_FIXED
+                && pending.group.hasExtras()
+                && pending.arrivedNanos - draftFixedNanos
+                        > 2 * tuning.batchInterval().toNanos();
     }
 
     /** The timer has nearly always loaded the totals by now, and it reports a failure to. */

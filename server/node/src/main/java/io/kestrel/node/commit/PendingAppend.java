@@ -76,6 +76,9 @@ final class PendingAppend implements Deadlines.Watched {
     /** On the leader, for a rule that is set without force: it has been open since before the pending follow-ups were checked. */
     AmountWatches.@Nullable Watch amountWatch;
 
+    /** On this node. */
+    final long arrivedNanos;
+
     private final long giveUpNanos;
     private volatile AppendState state = new AppendState.Unresolved();
 
@@ -123,11 +126,12 @@ final class PendingAppend implements Deadlines.Watched {
                 + estimateBytes(ruleChange)
                 + (poolWrite == null ? 0 : poolWrite.request().remaining())
                 + caller.writer().length() * group.eventCount();
+        this.arrivedNanos = nowNanos;
         this.giveUpNanos = caller.deadlineNanos() - Math.min(MOST_MARGIN_NANOS, caller.nanosLeft(nowNanos) / 8);
     }
 
-    void timeBy(AppendStages stages, long arrivedNanos) {
-        trace = stages.follow(arrivedNanos);
+    void timeBy(AppendStages stages, long sinceNanos) {
+        trace = stages.follow(sinceNanos);
     }
 
     /** Only for the figures. Nothing is decided by it. */
