@@ -36,7 +36,7 @@ Three of its bugs ran a second time on cores of their own, as `PlantedRareBugsTe
 
 | Class | Before, CPU seconds | After |
 |---|---:|---:|
-| `PlantedBugTest` | 2,087 | 400, Maven included. It took 147 s with two threads on three cores. |
+| `PlantedBugTest` | 2,087 | 424. It took 176 s on three cores. |
 | `PlantedRareBugsTest` | 359, and 140 s of the isolated cores | Gone. Its bugs have scenes. |
 
 The earlier figures are from `times.txt`, and the later one is a single run on a shared machine. With ten scenes at a
@@ -58,3 +58,14 @@ it in the suite, for two bugs that have no scene: its episodes showed them 2 and
   80 ms, and any excuse for starvation hides it. Under load that was a matter of luck. The scene has no load, and cuts
   leaders off until five pauses have exceeded the promise. It stays on cores of its own, and passed once on three
   and once on two.
+
+## The review
+
+A reader who wrote none of the scenes found them as strict for the checker, and saw all 26 tests of `PlantedBugTest`
+pass on two cores. Only `PlantedRaces` still asserts that a kept round, judged again, gives the same verdict.
+
+## `ShortTortureTest` has no set-up to save
+
+Its longest method took 179 s in one run on three cores, of which about 10 s came before the first fault. The dealt
+faults took 28 s. The rest is the workload: 28 s for a swapped segment and a forked log, 25 for a sick voter, 25 for a
+spare, 25 to settle and read the logs, and 28 for a wiped majority and an accepted loss. So it was left as it is.
