@@ -48,6 +48,7 @@ decides nothing, and is true only of the builds that it names.
 | [separate-machines-on-sale](separate-machines-on-sale.md) | The on-sale on five voters in three zones | Record of runs |
 | [picks](picks.md) | Pools and picks: the chooser, and what "none fits" rests on | Holds |
 | [garbage](garbage.md) | What an append allocates, and a cheaper refusal that gained nothing | Record of runs |
+| [hot-order-keys](hot-order-keys.md) | Why a backlog on busy order keys was worked off slowly | Holds |
 
 ## Reads
 
@@ -181,6 +182,8 @@ decides nothing, and is true only of the builds that it names.
 | [comparing-builds](comparing-builds.md) | Comparing builds and settings | Holds |
 | [one-edition](one-edition.md) | The fault run has one edition | Holds |
 | [append-simulation](append-simulation.md) | The append path on one thread, from a seed | Holds |
+| [planted-scenes](planted-scenes.md) | How each planted bug is forced to show | Holds |
+| [short-manual](short-manual.md) | A manual of half the length | Holds |
 
 ## Checks and reviews
 
@@ -233,6 +236,8 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-the-index-at-the-peak](check-of-the-index-at-the-peak.md) | An independent check of the index at the peak | Record of runs |
 | [check-of-picks](check-of-picks.md) | An independent attempt to sell a picked seat twice | Record of runs |
 | [check-of-the-path](check-of-the-path.md) | An independent check of the append path, the client and the gateway | Record of runs |
+| [earlier-verification](earlier-verification.md) | The results of the checks, as the manual gave them at `f2594d53` | Record of runs |
+| [review-at-the-end](review-at-the-end.md) | A second reading of the last changes, and of the shorter manual | Record of a review |
 
 ## Experiments and paths not taken
 

@@ -50,6 +50,8 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [Made-up names of pools shut other tokens out](bugs/made-up-pools-shut-others-out.md)
 - [Picks hold memory that nobody is charged for](bugs/picks-hold-uncharged-memory.md)
 - [A pool of many rows is Invalid](bugs/pool-of-many-rows-is-invalid.md)
+- [A resent pick passed over its own seats](bugs/resent-pick-passes-over-its-own-seats.md)
+- [A stalled round gave its old timestamp to later appends](bugs/stalled-round-keeps-its-timestamp.md)
 
 ## From `d09e3105` to `e82adefd`
 
