@@ -43,11 +43,10 @@ record ClusterWait(Map<String, PeerStatus> statuses, Voters voters, Quorum quoru
                             + "Bring back their disks or restore a backup. %s")
                     .formatted(lost.size(), size, names(lost), LAST_RESORT);
         }
-        String missing = away.isEmpty()
-                ? "the voters that run cannot elect a leader."
-                : "%s, which cannot be reached or cannot write.".formatted(names(away));
-        if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + missing;
+        String absent = "%s, which cannot be reached or cannot write.".formatted(names(away));
+        if (2 * away.size() >= size) return "it needs a majority of the voters. It is waiting for " + absent;
 
+        String missing = away.isEmpty() ? "the voters that run cannot elect a leader." : "it needs " + absent;
         String emptied = lost.isEmpty()
                 ? ""
                 : " %s has lost data, and counts only once a leader has confirmed it.".formatted(names(lost));

@@ -452,7 +452,9 @@ class LaggardTest {
             SealTest.awaitStanding(cluster, moved.start(), "sealed");
 
             SealTest.assertNoneIsElected(cluster, List.of(moved, laggard));
-            assertThat(laggard.waitingFor()).startsWith(leader.id + ", which").contains("No safe command");
+            assertThat(laggard.waitingFor())
+                    .startsWith("it needs " + leader.id + ", which")
+                    .contains("No safe command");
             cluster.wires.mend();
             leader.start();
             cluster.awaitAllConfirmed();

@@ -177,7 +177,7 @@ class RejoinTest {
             cluster.await(
                     "them to name it",
                     () -> cluster.running().stream()
-                            .allMatch(node -> node.waitingFor().startsWith("n1, which")));
+                            .allMatch(node -> node.waitingFor().startsWith("it needs n1, which")));
             cluster.assertNobodyIsConfirmed(cluster.running());
             Runnable bringBack = cluster.copyDisk(late);
             late.wipe();
