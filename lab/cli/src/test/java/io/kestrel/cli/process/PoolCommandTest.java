@@ -28,7 +28,7 @@ class PoolCommandTest extends RealProcessTest {
         assertThat(kestrel("append", "Held", "--pick", "2", "--pool", "gig")
                         .succeeded()
                         .out())
-                .contains("Picked seat:A1, seat:Ä2.");
+                .contains("Committed at 1 to 2. Picked seat:A1, seat:Ä2.");
         assertThat(kestrel("append", "Held", "--pick", "2", "--pool", "gig", "--json")
                         .endedWith(ExitCode.DECLINED)
                         .out())

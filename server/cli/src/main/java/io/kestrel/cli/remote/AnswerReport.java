@@ -31,6 +31,7 @@ record AnswerReport(int exitCode, String text, ObjectNode json) {
                 new AnswerReport(
                         ExitCode.OK,
                         "Committed at " + EventFormat.place(first)
+                                + (last.value() == first.value() ? "" : " to " + EventFormat.place(last))
                                 + (duplicate ? ", by an earlier append with this key." : ".")
                                 + (picked.isEmpty()
                                         ? ""

@@ -9,13 +9,13 @@ import picocli.CommandLine.Option;
 
 /** The options that choose events. With none, all are chosen. */
 final class Filter {
-    @Option(names = "--type", paramLabel = "TYPE", description = "Events of this type, or of any of several.")
+    @Option(names = "--type", paramLabel = "TYPE", description = "Events of this type; repeat it for any of several.")
     List<String> types = new ArrayList<>();
 
     @Option(
             names = {"-t", "--tag"},
             paramLabel = "TAG",
-            description = "Events with this tag, or with all of several.")
+            description = "Events with this tag; repeat it for all of several.")
     List<String> tags = new ArrayList<>();
 
     @Option(
