@@ -236,6 +236,7 @@ decides nothing, and is true only of the builds that it names.
 | [check-of-the-index-at-the-peak](check-of-the-index-at-the-peak.md) | An independent check of the index at the peak | Record of runs |
 | [check-of-picks](check-of-picks.md) | An independent attempt to sell a picked seat twice | Record of runs |
 | [check-of-the-path](check-of-the-path.md) | An independent check of the append path, the client and the gateway | Record of runs |
+| [the-manual-tried](the-manual-tried.md) | The rewritten manual, followed by a first user | Record of runs |
 | [earlier-verification](earlier-verification.md) | The results of the checks, as the manual gave them at `f2594d53` | Record of runs |
 | [review-at-the-end](review-at-the-end.md) | A second reading of the last changes, and of the shorter manual | Record of a review |
 
