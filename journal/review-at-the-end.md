@@ -41,6 +41,9 @@ leaves a node that is cut off, and it can happen for a moment during an election
 | Scenes for the planted bugs: `491c613a`, `1f65e3c8` | Each bug has the same changes and must break the same promise, so they test the checker as strictly. They no longer test that the random load meets the bug, as [their entry](planted-scenes.md) says. `PlantedBugTest` passed, 26 of 26. `PlantedPauseTest` was not run. |
 | The black box's picks and killed restores: `4fd76423` | No earlier check became looser. |
 | Its schedule C2 may vouch: `dd257130` | Only in the turn in which every machine loses power, and only if the status asks for it. |
+| Its `P72` lets follow-ups fire after a restore: `6e404152` | As strict. A lost or changed event moves the end of the common prefix back, and then fails. |
+| Eight adapted reproductions: `6daa7e4c`, `fdf3c82e` | Each has its original's expectations and time limits, and still requires its trigger. They were not run. |
+| The words of a voter that waits: `2048d482` | Both tests ask for the same name, behind a longer prefix. |
 
 ## Small things that were left
 
