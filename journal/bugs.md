@@ -52,6 +52,7 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A pool of many rows is Invalid](bugs/pool-of-many-rows-is-invalid.md)
 - [A resent pick passed over its own seats](bugs/resent-pick-passes-over-its-own-seats.md)
 - [A stalled round gave its old timestamp to later appends](bugs/stalled-round-keeps-its-timestamp.md)
+- [A refill between two looks at the log passed for a fork](bugs/refill-between-two-looks-passes-for-a-fork.md)
 
 ## From `d09e3105` to `e82adefd`
 

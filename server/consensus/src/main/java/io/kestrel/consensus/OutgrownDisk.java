@@ -5,9 +5,11 @@ import io.kestrel.consensus.folder.DataFolder;
 import io.kestrel.consensus.raft.AddressBook;
 import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.ClusterSize;
+import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.rejoin.Standing;
 import io.kestrel.consensus.rejoin.Voters;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +37,15 @@ final class OutgrownDisk {
 
     /** For the ticker's thread. */
     void tick(Raft raft) {
+        if (isSmall(raft.recentVoters())) review(raft::voters, raft::lastEntry);
+        else laterVoters = null;
+    }
+
+    /** Raft's threads may refill the log between any two looks at it. */
+    void review(Supplier<Voters> logsVoters, Supplier<LogPoint> logsEnd) {
         // First: a process that the later voters have confirmed has their entries by then.
         Standing standing = context.self().standing();
-        if (!isSmall(raft.recentVoters()) || !isSmall(raft.voters())) {
+        if (!isSmall(logsVoters.get())) {
             laterVoters = null;
             return;
         }
@@ -46,10 +54,10 @@ final class OutgrownDisk {
                 .findFirst()
                 .ifPresent(peer -> laterVoters = peer.voters());
         boolean mayTrustItself = standing.trusted() && standing != Standing.CATCHING_UP && !folder.isMarked();
-        if (laterVoters != null
-                && mayTrustItself
-                && !context.self().incarnation().floor().isAfter(raft.lastEntry()))
-            context.self().rejoin().forfeitAsLost();
+        if (laterVoters == null || !mayTrustItself) return;
+        if (context.self().incarnation().floor().isAfter(logsEnd.get())) return;
+        // Again, and last: a log that has reached its floor by a refill names the later voters by now.
+        if (isSmall(logsVoters.get())) context.self().rejoin().forfeitAsLost();
     }
 
     private boolean isSmall(Voters voters) {

@@ -185,6 +185,10 @@ final class Voter implements Consensus {
         return ticker.raft();
     }
 
+    OutgrownDisk outgrownDisk() {
+        return ticker.outgrownDisk();
+    }
+
     boolean isVoter() {
         Raft raft = ticker.raft();
         return raft != null
@@ -324,7 +328,7 @@ final class Voter implements Consensus {
 
     /** Until the log says who votes, the command line does. Other nodes do if the cluster has outgrown the log. */
     Voters voters() {
-        if (ticker.outgrownDisk().laterVoters() instanceof Voters later) return later;
+        if (outgrownDisk().laterVoters() instanceof Voters later) return later;
         Raft raft = ticker.raft();
         Voters logged = raft == null ? folder.bootCheckpoint().voters() : raft.recentVoters();
         return logged.current().isEmpty() ? Voters.of(context.options().voters().keySet()) : logged;

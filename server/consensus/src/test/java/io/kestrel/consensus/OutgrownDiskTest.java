@@ -3,6 +3,7 @@ package io.kestrel.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.folder.DataFolder;
+import io.kestrel.consensus.raft.Raft;
 import io.kestrel.consensus.rejoin.Candidacy;
 import io.kestrel.consensus.rejoin.LogPoint;
 import io.kestrel.consensus.seal.SealDirectory;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -176,26 +178,43 @@ class OutgrownDiskTest {
 
     @Test
     void anAcceptedLossKeepsTheLongerLogAndTheShorterOneNeverLeadsAlone() {
-        markAsRefilling();
-        third.kill();
-        cluster.await("the leader to go", () -> second.consensus().leader() == null);
-        founder.start();
-        cluster.await(
-                "them to meet",
-                () -> String.valueOf(second.consensus().details().get("votersHeard"))
-                        .contains(founder.id));
-
-        Eventually.result(founder.consensus().vouch(Vouch.ACCEPTING_LOSS));
-        second.changeHistory();
-        assertThat(Eventually.result(founder.applied().historyChange).lineage().history())
-                .isEqualTo(second.consensus().history());
-        cluster.isolate(founder);
-        founder.changeHistory();
+        acceptALossAndCutTheFounderOff();
 
         assertDoesNotLead();
         cluster.wires.mend();
         cluster.awaitAllConfirmed();
         cluster.assertAllHold("a", "sold");
+    }
+
+    /** The voters from before the refill and the end from after it would make a log that has led alone. */
+    @Test
+    void aRefillBetweenTwoLooksAtItsLogDoesNotCostItItsStanding() {
+        acceptALossAndCutTheFounderOff();
+        cluster.await("its log to be read", () -> founder.consensus().details().containsKey("lastIndex"));
+        Raft raft = founder.raft();
+        OutgrownDisk disk = ((Voter) founder.consensus()).outgrownDisk();
+        raft.pauseFetching(Duration.ofHours(1));
+        var refilled = new AtomicBoolean();
+
+        disk.review(
+                () -> {
+                    if (refilled.get()) return raft.voters();
+                    // Only now, or it might hear of its barrier first, and no longer count by the vouch.
+                    cluster.wires.mend();
+                    cluster.await("it to hear of the later voters", () -> disk.laterVoters() != null);
+                    return raft.voters();
+                },
+                () -> {
+                    raft.pauseFetching(Duration.ZERO);
+                    cluster.awaitAllConfirmed();
+                    refilled.set(true);
+                    return raft.lastEntry();
+                });
+
+        assertThat(refilled).isTrue();
+        assertThat(founder.consensus().details()).containsEntry("standing", "confirmed");
+        cluster.commit("later");
+        cluster.assertAllHold("a", "sold", "later");
     }
 
     @Test
@@ -241,6 +260,24 @@ class OutgrownDiskTest {
         assertDoesNotLead();
 
         assertThat(founder.consensus().term()).isEqualTo(term);
+    }
+
+    private void acceptALossAndCutTheFounderOff() {
+        markAsRefilling();
+        third.kill();
+        cluster.await("the leader to go", () -> second.consensus().leader() == null);
+        founder.start();
+        cluster.await(
+                "them to meet",
+                () -> String.valueOf(second.consensus().details().get("votersHeard"))
+                        .contains(founder.id));
+
+        Eventually.result(founder.consensus().vouch(Vouch.ACCEPTING_LOSS));
+        second.changeHistory();
+        assertThat(Eventually.result(founder.applied().historyChange).lineage().history())
+                .isEqualTo(second.consensus().history());
+        cluster.isolate(founder);
+        founder.changeHistory();
     }
 
     private void forkOnAMistakenAdoption() {
