@@ -53,6 +53,8 @@ Earlier ones have [a line each](#up-to-a69ddc4f). [The README](../README.md#know
 - [A resent pick passed over its own seats](bugs/resent-pick-passes-over-its-own-seats.md)
 - [A stalled round gave its old timestamp to later appends](bugs/stalled-round-keeps-its-timestamp.md)
 - [A refill between two looks at the log passed for a fork](bugs/refill-between-two-looks-passes-for-a-fork.md)
+- [Copied segments were announced before their checkpoint](bugs/copied-segments-announced-early.md)
+- [A test used a token before its read replica had it](bugs/test-used-a-token-before-a-replica-had-it.md)
 
 ## From `d09e3105` to `e82adefd`
 

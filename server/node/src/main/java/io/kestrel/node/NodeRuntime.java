@@ -122,7 +122,7 @@ final class NodeRuntime implements AutoCloseable {
         boolean follows = config.tree().isReadReplica();
         SegmentLog log = own(SegmentLog.open(config.folder().resolve("log"), size.log()));
         log.backgroundFailure().thenAccept(config.onFatal());
-        if (installed != null) installed.checkpoint(config, log);
+        if (installed != null) installed.complete(config, log);
         if (cause instanceof Restart.None && !follows) OwnerlessLog.requireToFitIndex(config, log);
         CutSuffixes cuts = own(new CutSuffixes(config.folder(), log, config.onFatal()));
         if (cause instanceof Restart.SetAside suffix) setAside(config, log, cuts, suffix);

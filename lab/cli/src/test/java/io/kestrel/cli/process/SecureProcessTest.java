@@ -41,7 +41,13 @@ abstract class SecureProcessTest extends RealProcessTest {
                 .succeeded()
                 .out()
                 .strip();
-        await("the new token", () -> statusOf("GET /v1/status", secret) == 200);
+        // Each node reads the file at a time of its own, and a client may call any.
+        for (LocalNode node : cluster.nodes())
+            await(
+                    "the new token on " + node.id(),
+                    () -> https(node, "GET /v1/status", secret, "", HttpResponse.BodyHandlers.discarding())
+                                    .statusCode()
+                            == 200);
         return secret;
     }
 
@@ -81,6 +87,11 @@ abstract class SecureProcessTest extends RealProcessTest {
     /** @param route such as {@code GET /v1/status} */
     final <T> HttpResponse<T> https(
             String route, @Nullable String token, String body, HttpResponse.BodyHandler<T> handler) {
+        return https(first(), route, token, body, handler);
+    }
+
+    private <T> HttpResponse<T> https(
+            LocalNode node, String route, @Nullable String token, String body, HttpResponse.BodyHandler<T> handler) {
         if (https == null) {
             https = HttpClient.newBuilder()
                     .sslContext(secrets().trust())
@@ -90,7 +101,7 @@ abstract class SecureProcessTest extends RealProcessTest {
         }
         String[] words = route.split(" ");
         HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create("https://" + first().spec().http() + words[1]))
+                        URI.create("https://" + node.spec().http() + words[1]))
                 .method(words[0], HttpRequest.BodyPublishers.ofString(body))
                 .timeout(PATIENCE);
         if (token != null) request.header("Authorization", "Bearer " + token);

@@ -37,9 +37,6 @@ public record VerifiedSegments(
             boolean adopted = SegmentAdoption.adopt(directory, config.size().log(), staging, segments);
             if (adopted) {
                 incidents.segmentsCopied(segments.size());
-                LOG.info(
-                        "The copied segments are in the log. They reach position {}.",
-                        segments.getLast().last().chain().position());
             } else {
                 LOG.warn("The copied segments are not used, because this node's log does not lead up to them.");
             }
@@ -50,9 +47,17 @@ public record VerifiedSegments(
         }
     }
 
-    /** Once the log has them, and before consensus is opened. It spares a voter reading them. */
-    public void checkpoint(NodeConfig config, SegmentLog log) {
-        if (config.tree().isReadReplica()) return;
+    /** Once the log has them, and before consensus is opened. */
+    public void complete(NodeConfig config, SegmentLog log) {
+        if (!config.tree().isReadReplica()) checkpoint(config, log);
+        // Only now would a voter that is killed come back with that position.
+        LOG.info(
+                "The copied segments are in the log. They reach position {}.",
+                segments.getLast().last().chain().position());
+    }
+
+    /** It spares a voter reading them. */
+    private void checkpoint(NodeConfig config, SegmentLog log) {
         var copied = new CopiedLog(
                 segments.getFirst().before().index(), segments.getLast().last(), controlEntries);
         try {
