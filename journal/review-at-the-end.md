@@ -44,6 +44,9 @@ leaves a node that is cut off, and it can happen for a moment during an election
 | Its `P72` lets follow-ups fire after a restore: `6e404152` | As strict. A lost or changed event moves the end of the common prefix back, and then fails. |
 | Eight adapted reproductions: `6daa7e4c`, `fdf3c82e` | Each has its original's expectations and time limits, and still requires its trigger. They were not run. |
 | The words of a voter that waits: `2048d482` | Both tests ask for the same name, behind a longer prefix. |
+| The black box's `P160` allows an alarm after an accepted loss: `f3413462` | The old check was wrong. Only a copy that begins just after such a fork is excused. |
+| A refill between two looks: `87966bc6` | Sound. A forfeit is skipped only where a tick a moment later would have skipped it before. |
+| Copied segments are announced later, and tests wait for a token on every node: `560d50e0` | Sound. The test of copied segments no longer meets a kill before their checkpoint, which it did only by chance. |
 
 ## Small things that were left
 
