@@ -6,6 +6,7 @@ from histories import all_on_the_earlier_release, exchange, fenced, grow, lead, 
 from load import now
 from rig import shell
 from schedules import SMALL, schedule, vouch_if_asked
+from wire import millis
 
 
 @schedule()
@@ -215,6 +216,8 @@ async def A4(r):
     await r.healthy()
     r.phase("the archives are restored")
     for what, t0, copy in lost:
+        restored_at = now()
         if not await r.command("restore", copy, "--data", copy + "-data", or_else="P71 the archive cannot be restored"):
             async with r.lone_cluster("lost", copy + "-data") as node:
-                r.mark("archived", what=what, t0=t0, head=(await node.status())["head"])
+                _, page = await node.http.call("/v1/read", {"limit": 1000, "backwards": True})  # pending follow-ups may have fired since
+                r.mark("archived", what=what, t0=t0, head=next(e["position"] for e in page["events"] if millis(e["timestamp"]) < restored_at * 1000))
