@@ -47,6 +47,7 @@ leaves a node that is cut off, and it can happen for a moment during an election
 | The black box's `P160` allows an alarm after an accepted loss: `f3413462` | The old check was wrong. Only a copy that begins just after such a fork is excused. |
 | A refill between two looks: `87966bc6` | Sound. A forfeit is skipped only where a tick a moment later would have skipped it before. |
 | Copied segments are announced later, and tests wait for a token on every node: `560d50e0` | Sound. The test of copied segments no longer meets a kill before their checkpoint, which it did only by chance. |
+| The black box's A4 and X4: `05d9230b` | Neither is looser. The archive's measured end can only be earlier, and the pattern of failing syncs matches more. |
 
 ## Small things that were left
 
