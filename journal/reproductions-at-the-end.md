@@ -125,6 +125,12 @@ The rest check what went with the code for `d09e3105`. Each was changed for one 
 | `upgrade-up-never-resumes-after-a-removal` | **Reports its bug:** `up` refuses a folder of `2f8ca06c`, and names `member adopt`, as the changelog says | Passes after that command |
 | `ops-no-way-back-from-a-trial-upgrade` | No verdict: format 1 is refused, and there is no way back | Its folder of `4f49d9d` opens whole, and takes an append |
 
+## After the last fixes, and the manual's rewriting
+
+The 26 `recipe-` and `runbook-` scripts, some of which run the manual's own commands, passed on `b7a3142a`. Four of them ran as
+their adapted copies. They passed again on `7444a24a`, and so did the 15 scripts of the bugs of `e82adefd`. Seven ran at once
+on six cores, with no ahead-of-time cache. The others were not run again, so they say nothing of what changed after `f2594d53`.
+
 ## The demo
 
 From a fresh clone of `fdf3c82e`, with no `JAVA_HOME` and on two cores, `./kestrel demo` took 81 s, of which the build is part.
