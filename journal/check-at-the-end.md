@@ -164,4 +164,5 @@ A second reader went through the changes of 2 to 6, and found each as strict as 
 - M1, O3x1 and O6, which need a build of `2f8ca06c`. Nor did the X, F, O, C and A schedules run that the tables lack.
 - A disputed index, and where the clients of a slow voter go.
 - The first free run among rival picks, which the promise leaves open.
+- Any change after `87966bc6e`, of which there is one in the copying of segments.
 - Erasure, which is not built.
