@@ -240,6 +240,7 @@ decides nothing, and is true only of the builds that it names.
 | [earlier-verification](earlier-verification.md) | The results of the checks, as the manual gave them at `f2594d53` | Record of runs |
 | [review-at-the-end](review-at-the-end.md) | A second reading of the last changes, and of the shorter manual | Record of a review |
 | [reproductions-at-the-end](reproductions-at-the-end.md) | Every reproduction of an earlier bug, run again | Record of runs |
+| [check-at-the-end](check-at-the-end.md) | The promises, checked after the last fixes, and for ten minutes at the full rate | Record of runs |
 
 ## Experiments and paths not taken
 
