@@ -1,8 +1,9 @@
 # Where the time goes
 
 The main job at full size is `history --aged`: 120,000 appends a second on the model of 30 billion events, and a hot show.
-`e82adefd` collapses under it, for want of disk reads. On a quiet host `d94fff9e` carries it, and **its worst group
-waits 74 to 122 ms.** That misses the target of 50, and is 11 to 17 times the limit. The cores are what it lacks.
+`e82adefd` collapses under it, for want of disk reads. On a quiet host `f2594d53a` carries it, and **its worst group
+waits 78 to 151 ms.** That misses the target of 50, and is 11 to 22 times the limit. The cores are what it lacks.
+[One build](one-build.md) has every run of `f2594d53a`. The runs on this page are of the builds before it.
 
 Three voters and the load shared a virtual machine that ran nothing else: 32 AMD EPYC virtual cores, 128 GiB, one virtual
 disk with ext4, Linux 6.18 and JDK 25. Its host had other tenants. So a "machine" below is a process. Each comparison had a
@@ -13,7 +14,7 @@ fresh virtual machine, on which its two builds took turns.
 
 [`watch.py`](paths/where-the-time-goes/watch.py) reads the nodes' metrics and `/proc` each second, looks three times a
 second for threads that sleep on the disk, and samples kernel stacks for 4 s. The property leaves out the run on an empty
-log, and with it `slowdown`. Two runs of `d94fff9e` had it: 2.0 and 1.1.
+log, and with it `slowdown`. Two runs of `d94fff9e` had it, 2.0 and 1.1, and one of `f2594d53a`: 3.5.
 
 ## The limit
 
@@ -28,6 +29,42 @@ Nothing would be full, even with the crowd's 10,000 sales on top. So **the limit
 and 7 ms for the slowest 1%:** the floor, two round trips and a read.
 
 ## The table
+
+This is `f2594d53a`, in three runs on a quiet host. The stages and threads are those of the middle one.
+
+| A purchase, ms | Typical | Slowest 1% |
+|---|--:|--:|
+| **The limit** | 4.5 | 7 |
+| Bystanders; the p99 leaves out the first 5 s, in which it was 40 to 53 | 18 to 23 | 55 to 74 |
+| The crowd's sales | 50 to 82 | **78 to 151** |
+| The crowd's refusals | 32 to 42 | 55 to 101 |
+| Other fans' holds during the crowd | 27 to 36 | 73 to 120 |
+
+| Stage, p50 / p99 in ms | The calm seconds before the crowd | The 4 s around it |
+|---|--:|--:|
+| Front: a decision's read | 0.4 / 9.0 | 0.5 / 9.5 |
+| Front: `gateway` | 0.3 / 3.0 | 0.4 / 4.4 |
+| Front: `resolve`, with its queue | 1.8 / 6.8 | 2.0 / 8.1 |
+| Front: `second_index` | 2.2 / 13 | 2.5 / 9.6 |
+| Front: `bundle` | 0.06 / 1.1 | 0.06 / 1.3 |
+| Front: `upstream`, which spans the leader's | 8.6 / 26 | 10 / **39** |
+| Leader: `resolve` | 1.0 / 7.1 | 1.2 / 9.1 |
+| Leader: `queue` | 0.4 / 4.6 | 0.6 / **15** |
+| Leader: `batch` | 1.1 / 7.4 | 1.3 / 8.8 |
+| Leader: `replicate` | 4.4 / 14 | 5.1 / 14 |
+| Within it, a sync of the log | 1.5 / 5.2 | 1.5 / 5.4 |
+
+| Threads at a time | On a core | Waiting for one | Asleep on the disk | The largest |
+|---|--:|--:|--:|---|
+| Leader | 5.9 | 4.5 | 0.5 | The index's background work 1.7; checks 1.5; `ForkJoinPool` 0.4; the serial step 0.4 |
+| Each follower | 6.5 | 4.1 | 0.7 | Gateway 2.0; the index's background work 1.7; checks 0.8; cold look-ups 0.2 |
+| Clients and the load | 6.2 | 3.4 | Not sampled | Event loops 5.5; the benchmark's sweeps of the page cache 0.6 |
+
+This is the picture of `d94fff9e` again. The leader's `queue` once more tells the
+runs apart: its p99 in the rush was 47, 15 and 13 ms, where the worst group had 151, 90 and 78. Six or seven cores were
+idle in every second, and the disk made 12,000 reads a second at 0.17 ms.
+
+## The table of `d94fff9e`
 
 This is `d94fff9e`, in three runs on a quiet host. The stages and threads are those of the middle one.
 
@@ -303,7 +340,7 @@ They did not alternate with it, and we did not look for the cause.
 `onsale --seconds 600` on `e3abe65d` **has no figures:** the time allowed ended during its audit. Its load had run to the end.
 The first p99 of the progress line, read every 15 s, was 10 to 73 ms and mostly 15 to 30. No node called another slow.
 
-## Not run
+## Not run on those builds
 
 `interfaces`, `0ab8097`, the `partition` fault, and more than 30 s on the aged log, so no run shows the merges' long-run
 cost there. Plain `onsale` and `--rate 500000` last ran on `517f8bf2` and `cf3f37c8`. Crowds and overloads of `e82adefd`
