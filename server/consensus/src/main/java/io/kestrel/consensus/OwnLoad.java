@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Tells a process that keeps its own processors busy from one that is kept from them. For one thread. */
 final class OwnLoad {
@@ -15,21 +16,36 @@ final class OwnLoad {
 
     private record Reading(long atNanos, long cpuNanos) {}
 
-    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final int processors = Runtime.getRuntime().availableProcessors();
+    private final LongSupplier cpuNanos;
     private final List<GarbageCollectorMXBean> pauses = ManagementFactory.getGarbageCollectorMXBeans().stream()
             .filter(collector -> !collector.getName().endsWith("Cycles"))
             .toList();
     private final Deque<Reading> readings = new ArrayDeque<>();
     private long pausedMillis;
 
+    /** A flag of the JVM may understate them. A process has at least as many as it has been seen to use for a whole span. */
+    private double processors;
+
+    OwnLoad() {
+        this(
+                Runtime.getRuntime().availableProcessors(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
+    }
+
+    OwnLoad(int statedProcessors, LongSupplier cpuNanos) {
+        this.processors = statedProcessors;
+        this.cpuNanos = cpuNanos;
+    }
+
     /** Over the last few seconds. Ask a few times a second. */
     boolean isBusy(long nowNanos) {
-        var now = new Reading(nowNanos, system.getProcessCpuTime());
+        var now = new Reading(nowNanos, cpuNanos.getAsLong());
         readings.add(now);
         Reading first = nowNanos - readings.getFirst().atNanos > SPAN_NANOS ? readings.remove() : readings.getFirst();
         long spanNanos = nowNanos - first.atNanos;
-        return now.cpuNanos - first.cpuNanos > BUSY_SHARE * processors * spanNanos;
+        long usedNanos = now.cpuNanos - first.cpuNanos;
+        if (spanNanos >= SPAN_NANOS) processors = Math.max(processors, (double) usedNanos / spanNanos);
+        return usedNanos > BUSY_SHARE * processors * spanNanos;
     }
 
     /** For how long the garbage collector has stopped the process since the last call. */
