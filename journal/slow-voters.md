@@ -67,7 +67,7 @@ Read replicas are not compared. With two slow voters of three, or one slow and o
 In [a fault run](check-of-the-path.md#the-same-seeds-with-more-cores), a leader that was stopped for 342 ms of every 442 was left only after 14.4 s. The simulation took under four, since it had no
 garbage collector. A voter whose collector had stopped it for a tenth of the last three seconds was not judged by its processor. But the collector is timed by the clock, so **one stop that began
 inside a collection counted as the collector's, and excused all others for three or four seconds.** A node's log showed that: its collector's time jumped from 88 to 440 ms, and it gave way as that
-reading aged out. The failed run's record is gone, so that this was its cause is likely, and not shown.
+reading aged out. The failed run's record is gone, so it is not shown that this was its cause.
 
 Now the collector's time is taken off each single stop, for the best second, by which a voter is found slow. The worst second keeps it, since that excuses other waits. The tenth is gone. So a
 collector can no longer add to a finding at all, and no longer hides stops that would be enough without it.
@@ -84,4 +84,4 @@ collector can no longer add to a finding at all, and no longer hides stops that 
 The fault run's nodes have 2% at 400 appends a second, and it runs at 1,000. Excusing a voter only if collections caused half of its waits was rejected on paper: one foreign stop would
 then unseat a leader that only its collector slows.
 
-**Left:** those nodes are told that they have two cores, and use more. One that takes over 1.2 although it is stopped counts as busy, as under a quota that its own work fills.
+There was [a second cause](runs-after-the-consumers-fix.md#the-failure): those nodes are told that they have two cores, and use more even while they are stopped.
