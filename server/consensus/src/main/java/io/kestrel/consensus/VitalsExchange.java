@@ -92,7 +92,7 @@ final class VitalsExchange {
     private void review(Raft raft, @Nullable String leader, long nowNanos) {
         List<String> current = raft.voters().current();
         voters = current.contains(context.id()) ? current : List.of();
-        Vitals vitals = meter.vitals(load.isBusy(nowNanos), slowVoters.gaveWayFor(nowNanos));
+        Vitals vitals = meter.vitals(load.isBusy(System.nanoTime()), slowVoters.gaveWayFor(nowNanos));
         own = vitals == null ? NOTHING : vitals.toBytes();
         // After a pause, what the others said before it is old.
         if (vitals == null) latest.clear();
