@@ -48,6 +48,7 @@ leaves a node that is cut off, and it can happen for a moment during an election
 | A refill between two looks: `87966bc6` | Sound. A forfeit is skipped only where a tick a moment later would have skipped it before. |
 | Copied segments are announced later, and tests wait for a token on every node: `560d50e0` | Sound. The test of copied segments no longer meets a kill before their checkpoint, which it did only by chance. |
 | The black box's A4 and X4: `05d9230b` | Neither is looser. The archive's measured end can only be earlier, and the pattern of failing syncs matches more. |
+| A voter's own load is judged by the cores that it has shown: `259fb2c4` | Sound. A true quota is exceeded by about 3% over three seconds, and a process that fills it would lose its excuse only at 67%. The figure never falls, but the clock was read some calls before the processor's time. `e66c1a7b` mends that. |
 
 ## Small things that were left
 
