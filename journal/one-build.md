@@ -5,9 +5,9 @@
 
 There were three series, each on a fresh virtual machine of 32 AMD EPYC hardware threads and 128 GiB that ran nothing
 else. Each build ran its own load and client, after `./kestrel train` where it has that. No run could last over 15
-minutes, and each had a shorter limit of ours, so that it could not cost the others their time. "Host" is the seconds that
-all cores together waited for the host. Above about 100 the machine was starved. Waits are in ms, and ∞ means that over
-1% of a group had no answer. Every run with figures passed its audit, and no audit failed.
+minutes, and each had a shorter limit of ours, so that it could not cost the others their time. "Host" is the seconds
+that all cores together waited for the host. Above about 100 the machine was starved. Waits are in ms, and ∞ means that
+over 1% of a group had no answer. Every run with figures passed its audit, and no audit failed.
 
 ## The aged log
 
@@ -30,7 +30,8 @@ stages](where-the-time-goes.md#the-table). Its last two left out the run on an e
 | 588715858 | 52 / 90 | 32 / 55 | 30 / 76 | 20 / 56 | 41 | |
 | 2019173992 | 50 / 78 | 34 / 69 | 27 / 73 | 18 / 55 | 100 | |
 
-The one `slowdown` is that of the worst run. `d94fff9e` had 122, 104 and 74 ms, so three runs show no difference from it.
+The one `slowdown` is that of the worst run. `d94fff9e` had 122, 104 and 74 ms, so three runs show no difference from
+it.
 
 ## An empty log
 
@@ -47,13 +48,13 @@ The one `slowdown` is that of the worst run. `d94fff9e` had 122, 104 and 74 ms, 
 | The same, with `--rules`, later | 1290438103 | 2 | 120,975 | 0 | 3.6 | 24 | 32 | 30 | 23 | 26 | 11 | 162; 43 | 20,926 |
 
 In each run of `f2594d53a` an event took 104 bytes of log, and the leader 7,021 to 7,029 MiB. Within the plain runs' one
-minute, `drift` was 1.28 to 1.40. The first version did worse than [before](full-runs.md#the-main-job), when it had 47,000
-to 61,000 a second. We did not look for the cause.
+minute, `drift` was 1.28 to 1.40. The first version did worse than [before](full-runs.md#the-main-job), when it had
+47,000 to 61,000 a second. We did not look for the cause.
 
 ## Failover
 
-One run of each fault, at the full rate. Every call was answered, and there was no election without a fault. The host was
-busy in three of the first four.
+One run of each fault, at the full rate. Every call was answered, and there was no election without a fault. The host
+was busy in three of the first four.
 
 | `--faults` | Seed | Host | Pauses in commits | Slow seconds | Bystanders' p99 in the worst round |
 |---|--:|--:|---|--:|--:|
@@ -64,11 +65,11 @@ busy in three of the first four.
 | `leader_link`, with `--times 1` | 1084997649 | 68 | 230 | 23 | 9,667 |
 | `front_link`, in the same run | | | 37 | 12 | 1,814 |
 
-**A leader's slow link misses by far, and not only on a starved host.** From the fault's fifth second on the p99 was 9,961,
-after a calm 172. With a follower's it was 82, after a calm 78, which meets the target. The last three rows pass through
-the driver's proxies. The driver then takes 12 to 13 cores, where it otherwise takes 6 or 7, and the calm p99 is several
-times the usual one. So this run cannot tell the store's part from the machine's. The benchmark does not report when a
-voter was named slow.
+**A leader's slow link misses by far, and not only on a starved host.** From the fault's fifth second on the p99 was
+9,961, after a calm 172. With a follower's it was 82, after a calm 78, which meets the target. The last three rows pass
+through the driver's proxies. The driver then takes 12 to 13 cores, where it otherwise takes 6 or 7, and the calm p99 is
+several times the usual one. So this run cannot tell the store's part from the machine's. The benchmark does not report
+when a voter was named slow.
 
 ## Storms
 
@@ -85,9 +86,9 @@ One run each. Every call was answered, and the host took under 2 s.
 
 ## Recovery and interfaces
 
-After [a first try of each](#runs-with-no-figures) there was time for only one, so **the two ran side by side:** `recovery`
-on cores 0 to 15, and `interfaces` on the rest. They shared the disk, which may have slowed either. Each took 14 minutes,
-and the host 4 s.
+After [a first try of each](#runs-with-no-figures) there was time for only one, so **the two ran side by side:**
+`recovery` on cores 0 to 15, and `interfaces` on the rest. They shared the disk, which may have slowed either. Each took
+14 minutes, and the host 4 s.
 
 `recovery`, with seed 1358997994, had 100 million events in 7,122 MiB.
 
@@ -100,12 +101,12 @@ and the host 4 s.
 | A backup | 151 | | |
 | A restore until it serves, of which the command took 38 s | 116 | 865,222 | 4 million |
 
-The audit resumes at little cost. The log was written in 115 s, and 257 more passed before the first timed step. We
-did not look into what took them, but they may be why the first try ran out of time.
+The audit resumes at little cost. The log was written in 115 s, and 257 more passed before the first timed step. We did
+not look into what took them, but they may be why the first try ran out of time.
 
-`interfaces --seconds 1 --warm-up 1` had seed 1176328946, and answered every call. **Its trials last 5 s by default,** which
-does not fit into 15 minutes. The inputs had their full sizes. The large ones' waits rest on a few calls, so their p99 is
-only the longest. Each cell has the calls a second, and then the p50 and the p99.
+`interfaces --seconds 1 --warm-up 1` had seed 1176328946, and answered every call. **Its trials last 5 s by default,**
+which does not fit into 15 minutes. The inputs had their full sizes. The large ones' waits rest on a few calls, so their
+p99 is only the longest. Each cell has the calls a second, and then the p50 and the p99.
 
 | Operation | Java | Python | TypeScript | HTTP | UmaDB |
 |---|--:|--:|--:|--:|--:|
@@ -137,9 +138,9 @@ only the longest. Each cell has the calls a second, and then the p50 and the p99
 | Small | 41,214 | 79,654 | 91,337 | 178,704 |
 | Large | 22,280 | 106,283 | 36,358 | 128,286 |
 
-**The worst gap is the small `decide` over HTTP, 24 times slower than through Java.** Python and TypeScript are 21 and 19
-times slower. It was the worst [at a small scale](interfaces.md) too. The likely cause, which was not measured, is still
-that only the Java client groups the decisions that contend. The gap is not closed.
+**The worst gap is the small `decide` over HTTP, 24 times slower than through Java.** Python and TypeScript are 21 and
+19 times slower. It was the worst [at a small scale](interfaces.md) too. The likely cause, which was not measured, is
+still that only the Java client groups the decisions that contend. The gap is not closed.
 
 ## Runs with no figures
 
@@ -149,8 +150,9 @@ that only the Java client groups the decisions that contend. The gap is not clos
 | `interfaces --seconds 2 --warm-up 1` | Not kept | 223 | Our limit of 870 s ended it in the backup of the large inputs. It had gone on past three of its four audits. |
 | `recovery` | 906516548 | 64 | Our limit of 480 s ended it in the audit after a dispute. It had used 6 cores on average, and its progress lines have no times. |
 
-The earlier overloads lasted 30 s, and this one had the default of 60. The driver's lateness suggests that the load itself
-was what collapsed, but we took no profile. Our guesses at the length of the other two were too short, and cost 23 minutes.
+The earlier overloads lasted 30 s, and this one had the default of 60. The driver's lateness suggests that the load
+itself was what collapsed, but we took no profile. Our guesses at the length of the other two were too short, and cost
+23 minutes.
 
 There was no time for `onsale --rate 250000`, `spread`, `catchup`, slow processors and freezes, `consumers`, expiry,
 `overload`, `views`, the other stores, ten minutes of `onsale`, or a billion events in `recovery`.
