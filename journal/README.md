@@ -241,6 +241,8 @@ decides nothing, and is true only of the builds that it names.
 | [review-at-the-end](review-at-the-end.md) | A second reading of the last changes, and of the shorter manual | Record of a review |
 | [reproductions-at-the-end](reproductions-at-the-end.md) | Every reproduction of an earlier bug, run again | Record of runs |
 | [check-at-the-end](check-at-the-end.md) | The promises, checked after the last fixes, and for ten minutes at the full rate | Record of runs |
+| [one-build](one-build.md) | Every scenario on one build | Record of runs |
+| [runs-after-the-consumers-fix](runs-after-the-consumers-fix.md) | Fault runs after the fixes to consumers and slow voters | Record of runs |
 
 ## Experiments and paths not taken
 

@@ -2,7 +2,7 @@
 
 It works on a running cluster, and no release offers it yet. `git am erasure.patch` puts its commits on `8279a56a`. They add
 the design as `journal/erasure.md`, and an independent check as `journal/check-of-erasure.md`. Only the salt under each
-batch's hash is in the product.
+batch's hash is in the product. The manual has been rewritten since, so the patch's changes to `docs/` must be carried over by hand.
 
 That check could lose or change no byte that was not erased. It found a follower that never caught up, and seven ways in
 which erased data came back, stayed or showed. Those are mended here. Before the command is offered:
