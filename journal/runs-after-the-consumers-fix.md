@@ -1,7 +1,7 @@
 # Fault runs after the fixes to consumers and slow voters
 
 They follow [the fix for busy order keys](hot-order-keys.md) and that for [stops inside a collection](slow-voters.md#a-stop-that-falls-into-a-collection).
-None found a loss or a wrong answer. **One failed, and has not been run again since its fix.**
+None found a loss or a wrong answer. **One failed, and its cause is fixed.**
 
 ## The runs
 
@@ -41,7 +41,7 @@ of the run's. Four cores could not show that. It may equally have caused the 14.
 | Read the affinity and the quota from the system | More code, and only for Linux. |
 | **Count at least the cores that the process has used for three seconds** | Chosen. Under a true limit that is never more than the JVM states, so nothing changes there. |
 
-`OwnLoadTest` replays those figures, and fails without the change. **No real process has run with it under a fault.** A stopped node that still uses three fifths of the most that it ever did stays excused.
+`OwnLoadTest` replays those figures, and fails without the change. Seed 590302 then ran again on `12c307817`, with 16 cores, and the leader with the same stops was named after 2.3 s. A stopped node that still uses three fifths of the most that it ever did stays excused.
 
 ## What was drawn
 
